@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,7 +69,8 @@ func TestLogRotationKeepsLinesAppendedAtEachStep(t *testing.T) {
 		f.hosts[1].runScript(step)
 	}
 	require.NoError(t, log.Close())
-	require.Equal(t, "0 1 2 3 4 5", f.hosts[2].runScript("cat * | sort | xargs"))
+	require.Equal(t, "0 1 3 4 5", f.hosts[2].runScript("cat * | sort | xargs"))
+	require.Contains(t, f.listReplacedLines(), "2")
 }
 
 func TestLogrotateLosesNoLine(t *testing.T) {
@@ -94,7 +96,24 @@ func TestLogrotateLosesNoLine(t *testing.T) {
 	require.NoError(t, os.WriteFile(configuration, []byte(rules), 0o600))
 	rotator.runScript(fmt.Sprintf(`chmod 755 .; until [ -e finished-0 ]; do sleep 1; logrotate --force --state %s.state %[1]s; done`, configuration))
 	require.NoError(t, appenders.Wait())
-	require.ElementsMatch(t, expected, strings.Fields(rotator.runScript("zcat -f app*")))
+	visible := strings.Fields(rotator.runScript("zcat -f app*"))
+	require.Subset(t, expected, visible)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(visible))), len(visible), "a line is visible twice")
+	require.Subset(t, append(f.listReplacedLines(), visible...), expected)
+}
+
+// listReplacedLines returns the lines of all versions and retained copies.
+func (f *fixture) listReplacedLines() (lines []string) {
+	f.t.Helper()
+	f.runTool("sync", f.directory)
+	retained, err := f.readRetainedCopies()
+	require.NoError(f.t, err)
+	for _, bodiesByPath := range []map[string][]string{retained, f.readAllVersions()} {
+		for _, bodies := range bodiesByPath {
+			lines = append(lines, strings.Fields(strings.Join(bodies, "\n"))...)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(lines)))
 }
 
 func TestWriteAfterTruncationOfFileThatAnotherHostRemovedIsKept(t *testing.T) {

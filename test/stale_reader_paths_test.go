@@ -1,9 +1,7 @@
 package test
 
 import (
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -136,24 +134,25 @@ func TestCurrentReaderLeavesNoConflictCopyAfterRestartOfMount(t *testing.T) {
 	f.waitForTree(tree{"read": "edit", "unread": "edit"})
 }
 
-// A log above 1 MiB is stored as an empty file, after which the next mount counts every path as read.
-func TestReaderWithIncompleteLogThatReplacesLargeDirectoryKeepsThePut(t *testing.T) {
+func TestRemovalByAProcessThatIsOlderThanTheMountRetainsThePut(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startMinimalCluster(t)
 	editor, mount := f.startProcess(0), f.cluster.Hosts[0]
-	f.importObject("claim/z/doc", "base")
-	editor.requireContent("claim/z/doc", "base")
+	getPath := func(name string) string { return filepath.Join(editor.directory, name) }
+	f.importObject("claim/doc", "base")
+	editor.requireContent("claim/doc", "base")
 	mount.Kill()
-	logs, err := filepath.Glob(fmt.Sprintf("/run/duplexfs-locks/readers/%x-*", sha256.Sum256([]byte(f.cluster.Info.Mounts[0].Path))))
-	require.NoError(t, err)
-	require.NotEmpty(t, logs)
-	for _, log := range logs {
-		require.NoError(t, os.WriteFile(log, nil, 0o600))
-	}
 	require.NoError(t, mount.Restart(t.Context()))
 	f.hosts[0] = f.startProcess(0)
-	f.importObject("claim/z/doc", "object")
-	f.hosts[0].runScript("rm -r claim; mkdir -p new/z; printf edit > new/z/doc; seq -f new/%g 4100 | xargs -n 200 -P 20 mkfifo") // FIFOs need no export.
-	require.NoError(t, editor.Rename(filepath.Join(editor.directory, "new"), filepath.Join(editor.directory, "claim")))
-	f.waitUntil(func() error { return f.compareBucket(tree{"claim/z/doc": "edit", "claim/z/doc.conflict": "object"}) })
+	for _, key := range []string{"claim/doc", "reread", "unread"} {
+		f.importObject(key, "object")
+	}
+	f.hosts[0].runScript("rm unread; mkdir new; printf edit > new/doc")
+	editor.requireContent(getPath("reread"), "object")
+	require.NoError(t, errors.Join(
+		editor.Unlink(getPath("reread")), editor.Rename(getPath("claim"), getPath("old")),
+		editor.Rename(getPath("new"), getPath("claim")), editor.Unlink(getPath("old/doc")),
+	))
+	f.waitForTree(tree{"claim/doc": "edit", "old/": ""})
+	f.requireRetainedCopies(retainedCopies{"old/doc": {"object"}})
 }

@@ -111,12 +111,12 @@ func TestEditThroughHardLinkLeavesNoConflictCopy(t *testing.T) {
 	f.waitForTree(tree{"doc": "edited text", "link": "edited text"})
 }
 
-func TestStaleReaderKeepsThePutAfterRestartOfMount(t *testing.T) {
+func TestPutIsRetainedWhenARestartOfTheMountHasForgottenItsStaleReader(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
 	reader, nonReader, mount := f.startProcess(0), f.startProcess(0), f.cluster.Hosts[0]
 	getPath := func(name string) string { return filepath.Join(reader.directory, name) } // The working directories stay on the first mount.
-	expected := tree{}
+	expected, retained := tree{}, retainedCopies{}
 	for index, endMount := range []func(){mount.Kill, mount.Stop} {
 		stale, reread, unread := fmt.Sprint("stale", index), fmt.Sprint("reread", index), fmt.Sprint("unread", index)
 		f.importObject(stale, "base")
@@ -132,7 +132,8 @@ func TestStaleReaderKeepsThePutAfterRestartOfMount(t *testing.T) {
 		reader.writeFile(getPath(reread), "edited text")
 		reader.writeFile(getPath(stale), "edited text")
 		nonReader.writeFile(getPath(unread), "edited text")
-		expected[stale+".conflict"] = "object"
+		retained[stale], retained[unread] = []string{"object"}, []string{"object"}
 	}
 	f.waitForTree(expected)
+	f.requireRetainedCopies(retained)
 }

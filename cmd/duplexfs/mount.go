@@ -171,9 +171,6 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	if err != nil {
 		slog.Warn("later and concurrent mounts of this host will not fence the programs that lose a lock here", "error", err)
 	}
-	if err := host.OpenReaderRegistry(directory); err != nil {
-		slog.Warn("a restart of the mount will forget which programs have read files", "error", err)
-	}
 	announceMount()
 	return fusefs.Serve(ctx, device, host, options.fileSystem)
 }

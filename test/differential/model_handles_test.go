@@ -34,8 +34,6 @@ type revision struct {
 	isUnordered bool
 	// replacesTruncation means that the content was made from a revision before the previous one.
 	replacesTruncation bool
-	// hasHiddenWrites means that another process on the host opened the file for reading before the save.
-	hasHiddenWrites bool
 	// replacesUnreadAppends means that the changes lose a race with cells of the base.
 	replacesUnreadAppends bool
 	// isMapped means that the kernel has written whole pages.
@@ -56,11 +54,8 @@ type file struct {
 	handles   []*handle
 	remover   *process
 	saveTime  int
-	// isRenamed, then a reader, and then a save make the file look like a rotated log, whose unread bytes survive its removal.
-	isRenamed, isArchived, hasUnreadBytes bool
 	// isReplacing means that a truncation is published with the pending O_APPEND writes.
-	isReplacing     bool
-	incompleteReads []*incompleteRead
+	isReplacing bool
 }
 
 func (f *file) getNewestContent() string { return f.revisions[len(f.revisions)-1].content }
@@ -108,10 +103,6 @@ type handle struct {
 	isAppending bool
 	// isLagging means that the handle has advanced over an append, and has not shown that yet. mayLag permits a delay.
 	isLagging, mayLag bool
-	// isRotated means that an unrelated process on its host has renamed the file under this appender.
-	isRotated bool
-	// mayKeepReplaced means that the next save may keep the revision that it replaces as a conflict copy.
-	mayKeepReplaced bool
 	// isUnknown means that the rules permit more than one content until the next advance.
 	isUnknown bool
 }
@@ -127,8 +118,6 @@ func (h *handle) isOverwriting() bool {
 }
 
 func (h *handle) isRewriting() bool { return h.isOverwriting() || h.base > 0 && h.isUnordered }
-
-func (h *handle) belongsTo(p *process) bool { return h.opener == p || slices.Contains(h.writers, p) }
 
 func (h *handle) isStale() bool {
 	return h.base < len(h.file.revisions)-1 || h.isUnknown || h.isLagging || h.conflictCopy != nil
@@ -183,9 +172,7 @@ func (m *model) requireVisibleAppends(f *file) {
 
 func (m *model) openHandle(f *file, flags openFlags) *handle {
 	h := &handle{file: f, flags: flags, opener: m.caller, openTime: m.time}
-	if f.handles = append(f.handles, h); !h.isWritable() {
-		f.isArchived = f.isRenamed
-	}
+	f.handles = append(f.handles, h)
 	m.resetHandle(h)
 	m.advanceHandle(h)
 	return h
@@ -205,9 +192,6 @@ func (m *model) resetHandle(h *handle) {
 func (m *model) advanceHandle(h *handle) {
 	m.requireVisibleAppends(h.file)
 	h.unreadAppends = 0
-	for _, read := range h.file.incompleteReads { // A handle that has only waited for a lock has missed nothing.
-		read.mayBeComplete = read.mayBeComplete || read.handle == h && read.base < len(h.file.revisions)-1
-	}
 	m.rejectIf(h.replacesUnreadAppends)
 	m.rejectIf(h.conflictCopy != nil)                                                     // Only a lock of its own is said to end the saves to the copy.
 	m.rejectIf(h.isRemovedByOtherHost() && (h.isStale() || h.expectsEmpty && h.base > 0)) // Only the host that removed a file has its newest revision.
@@ -252,7 +236,6 @@ func (m *model) beginChange(h *handle, offset int) {
 
 func (m *model) resizeHandle(h *handle, size int) {
 	m.beginChange(h, size)
-	m.checkTruncatedWrites(h, size)
 	if h.hasRead {
 		m.checkUnreadAppends(h, allCells<<size)
 	}
@@ -281,7 +264,6 @@ func (m *model) resizeHandle(h *handle, size int) {
 	m.rejectIf(h.written != 0 && h.written&makeCells(0, size) == 0 || h.content == h.getBaseContent()) // Do undone changes count?
 	h.written &= makeCells(0, size)
 	h.writers = append(h.writers, m.caller)
-	h.recordIncompleteReaders()
 	h.file.markOptionalPreviews()
 }
 
@@ -308,7 +290,6 @@ func (m *model) writeHandle(h *handle, offset int, data string) {
 		h.mayBeUnlocked = h.mayBeUnlocked || !slices.ContainsFunc(m.grants, func(held *grant) bool { return held.thread == m.thread })
 		h.file.markOptionalPreviews()
 	}
-	h.recordIncompleteReaders()
 	if h.flags&unix.O_SYNC != 0 {
 		m.saveHandle(h)
 	}
@@ -362,9 +343,8 @@ func (m *model) appendToHandle(h *handle, data string) {
 	m.publishRevision(h, appended)
 }
 
-// isRemovedByOtherHost also covers a log rotation, which has the same effect.
 func (h *handle) isRemovedByOtherHost() bool {
-	return h.file.remover != nil && (h.file.remover.host != h.opener.host || h.isRotated)
+	return h.file.remover != nil && h.file.remover.host != h.opener.host
 }
 
 // saveHandle publishes the changes of h, merges them, or keeps them as a conflict copy.
@@ -482,20 +462,10 @@ func (m *model) saveToCopy(h *handle) {
 func (m *model) publishRevision(saver *handle, saved revision) {
 	f, writers := saver.file, saver.writers
 	previousIndex, previous := len(f.revisions)-1, f.getNewestContent()
-	if saver.mayKeepReplaced {
-		saver.mayKeepReplaced = false
-		m.permitCopy(previous)
-	}
 	keepsBytes := strings.HasPrefix(saved.content, previous)
 	isAppend := keepsBytes && (previousIndex == 0 || !saved.isResized && !saved.isMapped && !saved.replacesTruncation &&
 		saved.written == makeCells(len(previous), len(saved.content)-len(previous)))
 	f.revisions, saver.streamBase = append(f.revisions, saved), previousIndex+1
-	f.hasUnreadBytes = f.isArchived
-	if saver.retainedSize == 0 { // A process that has rewritten the file no longer lacks any of it.
-		for _, read := range f.incompleteReads { // The save of the hidden writes themselves shows them to no one.
-			read.mayBeComplete = read.mayBeComplete || !slices.Contains(read.writers, m.caller)
-		}
-	}
 	visibleWriters := map[*handle]*handle{}
 	for _, h := range f.handles {
 		visibleWriters[h] = h.findVisibleWriter()

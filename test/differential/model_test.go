@@ -14,8 +14,6 @@ type prediction struct {
 	local, mount string
 	// mayLag means that the result includes an append that the handle need not see at once.
 	mayLag bool
-	// optionalCopies lists the contents of conflict copies that the mount may have besides those in the result.
-	optionalCopies []string
 }
 
 func predictSame(result string) prediction { return prediction{local: result, mount: result} }
@@ -43,8 +41,6 @@ type model struct {
 	allFiles []*file
 	copies   []*string
 	grants   []*grant
-	// optionalCopies are saves of hidden writes, of which the rules do not say whether their remover has seen them.
-	optionalCopies []string
 	// time counts operations. thread and caller make the current one.
 	time, thread int
 	caller       *process
@@ -134,14 +130,12 @@ func (m *model) applyCall(o operation) prediction {
 	case "reopen":
 		m.rejectIf(h.file.remover != nil) // A removed file has no newest revision.
 		m.caller.descriptors[o.NewID] = m.openHandle(h.file, unix.O_RDONLY)
-		m.recordHiddenWrites(m.caller.descriptors[o.NewID])
 	case "dup":
 		m.caller.descriptors[o.NewID] = h
 	case "close":
 		m.closeDescriptor(o.Descriptor)
 	case "read", "load":
 		h.expectsEmpty = h.expectsEmpty && h.getBaseContent() == ""
-		m.recordHandleRead(h)
 		result := m.readHandle(h)
 		h.recordContentRead()
 		return result
@@ -156,7 +150,6 @@ func (m *model) applyCall(o operation) prediction {
 		m.rejectIf(strings.HasPrefix(seen.mount[min(o.Offset, len(seen.mount)):], o.Data))      // A store of equal bytes is undetectable.
 		h.isMapped = true
 		h.recordContentRead()
-		m.recordHandleRead(h)
 		m.writeHandle(h, o.Offset, o.Data)
 		m.saveHandle(h)
 	case "ftruncate":
@@ -176,7 +169,7 @@ func (m *model) applyCall(o operation) prediction {
 			contents = append(contents, "["+*content+"]")
 		}
 		slices.Sort(contents)
-		return prediction{mount: strings.Join(contents, ""), optionalCopies: m.optionalCopies}
+		return prediction{mount: strings.Join(contents, "")}
 	default:
 		return m.applyToPath(o)
 	}
@@ -217,7 +210,6 @@ func (m *model) openPath(o operation) (errno string) {
 	}
 	h := m.openHandle(m.files[o.Path], o.Flags)
 	m.caller.descriptors[o.NewID], h.isCreator, h.expectsEmpty = h, isNew, isNew
-	m.recordHiddenWrites(h)
 	if o.Flags&unix.O_TRUNC != 0 {
 		m.resizeHandle(h, 0)
 		m.recordUse(h)
@@ -245,19 +237,15 @@ func (m *model) applyToPath(o operation) prediction {
 		m.resizeHandle(h, o.Length)
 		m.saveHandle(h)
 	case "unlink":
-		m.removePath(o.Path, false)
+		m.removePath(o.Path)
 	case "rename":
 		if o.NewPath == o.Path { // The kernel sends no request.
 			break
 		}
 		m.saveBeforeRename(target, m.files[o.NewPath] != nil)
-		for _, h := range target.handles {
-			isRelated := m.caller.isOrDescendsFrom(h.opener) || h.opener.isOrDescendsFrom(m.caller) && m.hasProcess(func(other *process) bool { return other == h.opener })
-			h.isRotated = h.isRotated || h.isWritable() && h.flags&unix.O_APPEND != 0 && h.opener.host == m.caller.host && !isRelated
-		}
 		delete(m.files, o.Path)
-		m.removePath(o.NewPath, true)
-		m.files[o.NewPath], target.isRenamed = target, true
+		m.removePath(o.NewPath)
+		m.files[o.NewPath] = target
 	}
 	return prediction{}
 }
@@ -305,13 +293,10 @@ func (m *model) saveBeforeRename(f *file, hasTarget bool) {
 	}
 }
 
-func (m *model) removePath(path string, isRename bool) {
+func (m *model) removePath(path string) {
 	if removed := m.files[path]; removed != nil {
 		m.requireVisibleAppends(removed)
-		m.rejectIf(removed.hasUnreadBytes || removed.isArchived && slices.ContainsFunc(removed.handles, (*handle).isWritable))
 		removed.remover = m.caller
-		m.rejectIf(slices.ContainsFunc(removed.handles, func(h *handle) bool { return h.isRotated && h.isAppending })) // Do these appends precede the removal?
-		m.keepHiddenWrites(removed, isRename)
 		for _, h := range removed.handles { // A save need not reach another host before the removal.
 			h.isUnknown = h.isUnknown || h.isLagging && h.isRemovedByOtherHost()
 		}

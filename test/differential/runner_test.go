@@ -122,25 +122,12 @@ func (r *runner) runSteps(steps []step, expected []string, cellBytes int, direct
 				result = thread.executeCall(next.operation, cellBytes)
 			}
 		}
-		if expected != nil { // The invariants need every copy.
-			result = next.omitOptionalCopies(result)
-		}
 		results = append(results, result)
 		if expected != nil && result != expected[index] || result == "EIO" && next.skipsEffectOnError() {
 			break
 		}
 	}
 	return results
-}
-
-// omitOptionalCopies removes each of s.optionalCopies at most once from result, and only if it has more of them than required.
-func (s step) omitOptionalCopies(result string) string {
-	for _, content := range s.optionalCopies {
-		if entry := "[" + content + "]"; strings.Count(result, entry) > strings.Count(s.mount, entry) {
-			result = strings.Replace(result, entry, "", 1)
-		}
-	}
-	return result
 }
 
 // isLagging reports whether result lacks only appended cells that may arrive later.

@@ -80,9 +80,8 @@ type Stat struct {
 	RecordLockBase  Revision
 	// CopyFloor is 0 unless the import of ImportRevision changed no byte. It is then the revision after the last import that did.
 	CopyFloor Revision
-	// HasUnsavedChanges is set only in a reply. A host has recently reported unsaved changes of Revision.
-	HasUnsavedChanges bool
-	// HasLongUnsavedChanges is set only in a reply. Those changes have been unsaved for long enough to advance the mtime.
+	// These two are always false. They keep the index of the later fields in stored records.
+	HasUnsavedChanges     bool
 	HasLongUnsavedChanges bool
 	// Guards lists the lock files under which the latest revisions were saved.
 	Guards Guards

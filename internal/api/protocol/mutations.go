@@ -103,7 +103,7 @@ type SaveRequest struct {
 	BaseObject *model.ObjectRef
 	// HasInexactBase says that the changes apply to other bytes than those of revision Base.
 	HasInexactBase bool
-	// IncompleteRead is that of RemoveRequest, for a truncation of revision Base.
+	// IncompleteRead is only in the logs of cluster version 3.
 	IncompleteRead *ReadPosition
 	// ExtendedChanges apply to the inode that receives the save. One that fails is omitted.
 	ExtendedChanges []AttributeChange
@@ -111,9 +111,6 @@ type SaveRequest struct {
 	IsRewrite bool
 	// GuardFiles lists up to model.MaxGuardCount other files on which the writer held or had inherited an exclusive lock.
 	GuardFiles []model.InodeID
-	// IsRemovedByWriter says that the writing process itself has removed File. Otherwise a save that reaches a file
-	// which its own host has removed becomes a retained copy.
-	IsRemovedByWriter bool
 	// DraftID, if not 0, names the handle's staged draft, and is unique within the lease. A save that succeeds deletes
 	// that draft. With Withdraw, or with Abandon, the request only deletes the draft, or makes it a conflict copy.
 	DraftID uint64
@@ -196,8 +193,7 @@ type RemoveRequest struct {
 	ID          model.RequestID
 	Location    model.Location
 	IsDirectory bool
-	// Rotated, if set, says that the host has renamed the file and then read it. What was appended
-	// since is kept as a conflict copy.
+	// Rotated is only in the logs of cluster versions up to 3.
 	Rotated *ReadPosition
 	User    model.User
 	// KeepsOwnSaves is the SaveRequest.SurvivesRemoval of cluster version 2, for all later saves of the host.
@@ -206,9 +202,8 @@ type RemoveRequest struct {
 	RequiresExport bool
 	// RequiredOwner is that of SetAttributesRequest, for a sticky directory.
 	RequiredOwner model.User
-	// IncompleteRead, if set, is what the host has read while unsaved writes were hidden from the reader. A newer revision is kept as a conflict copy.
+	// These two are only in the logs of cluster version 3.
 	IncompleteRead *ReadPosition
-	// EarlierRotated is Rotated for a read that is not recent. It applies only if a handle that opened another name has written since.
 	EarlierRotated *ReadPosition
 	// LastRead omits the reads that the host only suspects. An object write that follows it is kept as a conflict copy.
 	LastRead LastRead
@@ -236,9 +231,10 @@ type RenameRequest struct {
 	// These are RemoveRequest.RequiredOwner for the entries at Source and Target.
 	RequiredSourceOwner model.User
 	RequiredTargetOwner model.User
-	// HasUnreportedReads means that the process can have read any path below Target, before every object write.
+	// HasUnreportedReads is only in the logs of cluster version 3. It means
+	// that the process can have read any path below Target, before every object write.
 	HasUnreportedReads bool
-	// IncompleteRead is that of RemoveRequest, for the file at Target.
+	// IncompleteRead is only in the logs of cluster version 3.
 	IncompleteRead *ReadPosition
 }
 

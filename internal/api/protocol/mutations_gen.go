@@ -1374,8 +1374,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 46
-	o = append(o, 0xdc, 0x0, 0x2e)
+	// array header, size 45
+	o = append(o, 0xdc, 0x0, 0x2d)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1531,7 +1531,6 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.IsRemovedByWriter)
 	o = msgp.AppendUint64(o, z.DraftID)
 	o = msgp.AppendBool(o, z.Stage)
 	o = msgp.AppendBool(o, z.OnlyRetains)
@@ -2041,14 +2040,6 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsRemovedByWriter, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsRemovedByWriter")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.DraftID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "DraftID")
@@ -2139,7 +2130,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	for za0003 := range z.GuardFiles {
 		s += z.GuardFiles[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -19,6 +19,7 @@ const (
 	kindAncestor                      // path of a directory: nothing. A file below it was read.
 	kindReadRevision                  // inode: the revision that was last read. It follows renames and links.
 	kindKnownRevision                 // inode: the revision of protocol.LastRead.Known
+	kindSuspicion                     // inode: 1 if its last read has Read.IsSuspected
 	kindFormerLocation                // inode that the actor has renamed: the key of the source's location
 	kindFormerPath                    // the same: the source's path
 	kindFormerIndex                   // the same: the source's import index

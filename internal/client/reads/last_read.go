@@ -7,13 +7,43 @@ import (
 
 // GetLastRead describes what actor has seen of name. newest is a gateway's latest report on the name, or nil.
 //
-// The caller sets LockedInode. It also sets MayBeForgotten if actor is older than the table.
+// The caller sets LockedInode. For an unlink it also sets MayBeForgotten if actor is older than the table.
 func (t *Table) GetLastRead(actor Actor, name *Name, newest *model.Stat) protocol.LastRead {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.addDoubts(actor, newest, t.actors[actor].getLastRead(name, newest))
+}
+
+// GetLastReadForUnlink is GetLastRead without the reads of other files that have had the path of name. A program that
+// has read a tree, and removes the one that has since taken its place, needs no copy of each file.
+func (t *Table) GetLastReadForUnlink(actor Actor, name *Name, newest *model.Stat) protocol.LastRead {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.addDoubts(actor, newest, t.actors[actor].getLastReadOfFile(name, newest))
+}
+
+func (e *actorEntries) isSuspected(inode model.InodeID) bool {
+	suspicion, _ := e.getValue(makeInodeKey(kindSuspicion, inode))
+	return suspicion != 0
+}
+
+// addDoubts sets MayBeForgotten in read. A suspected read of the newest object write counts as a forgotten one.
+func (t *Table) addDoubts(actor Actor, newest *model.Stat, read protocol.LastRead) protocol.LastRead {
 	entries := t.actors[actor]
-	read := entries.getLastRead(name, newest)
+	isCurrent := newest != nil && read.ImportIndex >= newest.ImportIndex && read.Revision >= newest.ImportRevision
+	if isCurrent && entries.isSuspected(newest.Inode) {
+		return protocol.LastRead{MayBeForgotten: true, PathImportIndex: read.PathImportIndex, Known: read.Known}
+	}
 	read.MayBeForgotten = !read.Exists && (t.hasDroppedActor || entries != nil && entries.hasForgotten)
+	return read
+}
+
+func (e *actorEntries) getLastReadOfFile(name *Name, newest *model.Stat) protocol.LastRead {
+	read := e.getLastRead(name, newest)
+	_, hasLocationRead := e.getValue(makeLocationKey(name.Location))
+	if !hasLocationRead && read.Inode == 0 {
+		return protocol.LastRead{Known: read.Known}
+	}
 	return read
 }
 
@@ -45,15 +75,18 @@ func (e *actorEntries) getLastRead(name *Name, newest *model.Stat) (read protoco
 	return read
 }
 
-// WouldSupersede reports whether actor has read an earlier object write than that of read, under the same name or a
-// former one. RecordRead then ends the protection of the later write, so the caller must be certain of read. An open
-// is not enough.
+// WouldSupersede reports whether actor has read earlier content than that of read, under the same name or a former one.
+// RecordRead then ends the protection of the later content, so the caller must be certain of read. An open is not.
 func (t *Table) WouldSupersede(actor Actor, read *Read) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	entries := t.actors[actor]
 	last := entries.getLastRead(&read.Name, read.Newest)
 	if last.Exists && last.ImportIndex < getImportIndex(read.Newest, read.Revision) {
+		return true
+	}
+	known, hasInodeRead := entries.getValue(makeInodeKey(kindKnownRevision, read.Newest.Inode))
+	if hasInodeRead && known < uint64(read.CompleteRevision) {
 		return true
 	}
 	former, isRenamed := entries.getFormerName(read.Newest.Inode)

@@ -14,6 +14,9 @@ type Read struct {
 	// CompleteRevision is the newest revision that the actor can be assumed to have read to its end.
 	// See GetUnappendedRevision.
 	CompleteRevision model.Revision
+	// IsSuspected means that the actor only can have read the file, as through an inherited descriptor. That protects
+	// later content from the actor, but does not entitle it to replace this content.
+	IsSuspected bool
 }
 
 // GetUnappendedRevision returns the Read.CompleteRevision of a reader of stat that is not known to have reached the
@@ -54,6 +57,14 @@ func (t *Table) RecordRead(actor Actor, read *Read) {
 	}
 	t.setValue(actor, makeInodeKey(kindReadRevision, read.Newest.Inode), uint64(read.Revision))
 	t.setValue(actor, makeLocationKey(read.Name.Location), importIndex)
+	suspicionKey := makeInodeKey(kindSuspicion, read.Newest.Inode)
+	if read.IsSuspected {
+		t.setValue(actor, suspicionKey, 1)
+		return
+	}
+	if t.actors[actor].isSuspected(read.Newest.Inode) {
+		t.setValue(actor, suspicionKey, 0)
+	}
 	t.raiseValue(actor, makeInodeKey(kindKnownRevision, read.Newest.Inode), uint64(read.CompleteRevision))
 }
 
@@ -118,7 +129,7 @@ func (t *Table) TransferStaleRead(actor Actor, source *Name, stat *model.Stat) {
 	importRevision := stat.GetChangingImportRevision()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	read := t.actors[actor].getLastRead(source, stat)
+	read := t.actors[actor].getLastReadOfFile(source, stat)
 	if importRevision != 0 && read.Exists && read.Inode == 0 && read.ImportIndex < stat.ImportIndex {
 		t.setValue(actor, makeInodeKey(kindReadRevision, stat.Inode), uint64(importRevision-1))
 	}

@@ -164,3 +164,29 @@ func TestDefaultCapacityBoundsTheMemory(t *testing.T) {
 	require.Less(t, getHeapBytes()-startBytes, int64(80<<20))
 	require.True(t, getLastRead(table, scanner, makeRead(0)).MayBeForgotten)
 }
+
+func TestSuspectedReadProtectsLaterContentButEntitlesToNothing(t *testing.T) {
+	table, read := NewTable(DefaultCapacity), makeRead(0)
+	read.IsSuspected = true
+	table.RecordRead(editor, read)
+	require.Equal(t, protocol.LastRead{MayBeForgotten: true, PathImportIndex: new(uint64(7))}, getLastRead(table, editor, read))
+	require.True(t, getLastRead(table, editor, addImport(read)).Exists)
+	table.RecordRead(editor, makeRead(0))
+	require.True(t, getLastRead(table, editor, read).Exists)
+}
+
+func TestLaterSaveIsUnknownUntilACertainRead(t *testing.T) {
+	table, later := NewTable(DefaultCapacity), makeRead(0)
+	later.Newest.Revision, later.Revision, later.CompleteRevision = 2, 2, 2
+	require.False(t, table.WouldSupersede(editor, later))
+	table.RecordRead(editor, makeRead(0))
+	require.True(t, table.WouldSupersede(editor, later))
+}
+
+func TestUnlinkIgnoresTheReadOfAnotherFileAtItsPath(t *testing.T) {
+	table, successor := NewTable(DefaultCapacity), makeRead(0)
+	table.RecordRead(editor, makeRead(0))
+	successor.Name.Location.Directory, successor.Newest.Inode = 2, 500
+	require.True(t, getLastRead(table, editor, successor).Exists)
+	require.Zero(t, table.GetLastReadForUnlink(editor, &successor.Name, successor.Newest))
+}

@@ -27,8 +27,6 @@ type fileProgress struct {
 	expiry     time.Time
 	// revision is the base of the unsaved writes, which a rename or a chmod does not end.
 	revision model.Revision
-	// isLong means that a report on revision has had a modification time.
-	isLong bool
 }
 
 func (p *progressTable) recordProgress(stat *model.Stat, modifyTime int64, lifetime time.Duration) {
@@ -42,28 +40,23 @@ func (p *progressTable) recordProgress(stat *model.Stat, modifyTime int64, lifet
 		maps.DeleteFunc(p.files, func(_ model.InodeID, progress fileProgress) bool { return now.After(progress.expiry) })
 		p.nextSweepTime = now.Add(lifetime)
 	}
-	isLong := modifyTime != protocol.NoModifyTime
 	if previous, found := p.files[stat.Inode]; found && !now.After(previous.expiry) {
 		if previous.revision > stat.Revision {
 			return
 		}
-		if previous.changeTime == stat.ChangeTime && !isLong {
+		if previous.changeTime == stat.ChangeTime && modifyTime == protocol.NoModifyTime {
 			modifyTime = previous.modifyTime
 		}
-		isLong = isLong || previous.isLong && previous.revision == stat.Revision
 	}
-	p.files[stat.Inode] = fileProgress{stat.ChangeTime, modifyTime, now.Add(lifetime), stat.Revision, isLong}
+	p.files[stat.Inode] = fileProgress{stat.ChangeTime, modifyTime, now.Add(lifetime), stat.Revision}
 }
 
 func (p *progressTable) applyProgress(stat *model.Stat) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	if progress, found := p.files[stat.Inode]; found && time.Now().Before(progress.expiry) {
-		stat.HasUnsavedChanges = progress.revision == stat.Revision
-		stat.HasLongUnsavedChanges = stat.HasUnsavedChanges && progress.isLong
-		if progress.changeTime == stat.ChangeTime {
-			stat.Attributes.ModifyTime = max(stat.Attributes.ModifyTime, progress.modifyTime)
-		}
+	progress, found := p.files[stat.Inode]
+	if found && time.Now().Before(progress.expiry) && progress.changeTime == stat.ChangeTime {
+		stat.Attributes.ModifyTime = max(stat.Attributes.ModifyTime, progress.modifyTime)
 	}
 }
 

@@ -183,7 +183,6 @@ func (h *Handle) advanceTo(newer *model.Snapshot, wasLocked bool) error {
 		h.advanceRelatives(h.listRelatives(&newer.Stat), newer)
 	}
 	h.state.Advance(newer, filestate.AdvanceOptions{WasLocked: wasLocked || h.IsShared(), HidesChanges: hidesChanges})
-	h.dropUnusedRead()
 	return nil
 }
 

@@ -68,13 +68,11 @@ type Client struct {
 	startTime       time.Duration // on clock.Now
 	directories     *dirlease.Cache
 	cache           *cache
-	reads           readHistory
-	readTable       reads.Table
+	lookups         recentLookups
+	reads           reads.Table
 	sightings       sightings
 	intents         intentTable
 	recent          recentSnapshots
-	rotations       rotations
-	incompleteReads incompleteReads
 	frontEnd        atomic.Pointer[FrontEnd]
 
 	directoryRenewals directoryRenewals

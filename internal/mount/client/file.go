@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/mount/filestate"
+	"duplexfs.dev/duplexfs/internal/mount/process"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -28,8 +29,10 @@ type file struct {
 	locateTime time.Duration
 	// wasUnlinked means that a gateway has reported the removal of the last name by a file program.
 	wasUnlinked bool
-	handles     []*Handle
-	holders     []*lockHolder
+	// remover is the process on this host that has last tried to remove the file, or 0.
+	remover process.Thread
+	handles []*Handle
+	holders []*lockHolder
 	// exclusiveCreator has created the file with O_EXCL. It is nil once the name no longer depends on the lease.
 	exclusiveCreator *Handle
 	// segments holds the written bytes that are not in a chunk yet, by their placeholder reference.
@@ -70,7 +73,6 @@ func (c *Client) findFile(inode model.InodeID) *file {
 
 // observeStat records a gateway's answer, and adds the unsaved bytes that this host can see.
 func (c *Client) observeStat(location model.Location, stat model.Stat) model.Stat {
-	c.incompleteReads.recordLocation(model.FileRef{Location: location, Inode: stat.Inode})
 	file := c.findFile(stat.Inode)
 	if file == nil {
 		return stat

@@ -82,12 +82,9 @@ type Handle struct {
 	openTime time.Duration
 	// shardOpenTime is the SaveRequest.OpenTime of a writable handle.
 	shardOpenTime *model.ShardTime
-	isAppender    bool
 	inodeNumber   uint64
 	// sharing is nil unless h was opened with IsShared.
 	sharing *sharing
-	// rotation is nil unless h is a reader of a name to which this host has renamed a file.
-	rotation *rotation
 	// openLocation is the name that was opened, which had the file while its Stat.SeparationCount was separationCount.
 	openLocation    model.Location
 	separationCount atomic.Uint32
@@ -141,7 +138,7 @@ type Handle struct {
 	isStreaming   bool
 	appendTimer   *time.Timer
 	readAhead     readAhead
-	// awaitsRead means that the opener has not read the base yet, and that its read supersedes that of an earlier object or an incompleteRead.
+	// awaitsRead means that the opener has not read the base yet, and that its read supersedes that of earlier content.
 	awaitsRead bool
 	// killedCloser made the latest close while the file was locked, or is 0 if that process was not killed.
 	killedCloser process.Thread
@@ -157,12 +154,6 @@ type Handle struct {
 	overdueWriteBacks overdueWriteBacks
 	// hadOtherOpen means that the file has had another handle on this host since the last save.
 	hadOtherOpen bool
-	// hasHiddenWrites means that another process has opened the file for reading, and could not see the unsaved writes.
-	hasHiddenWrites bool
-	// incompleteRead is nil unless writes were hidden from the reads of this handle.
-	incompleteRead *incompleteRead
-	// truncatedRead is the IncompleteRead of the next save, or nil.
-	truncatedRead *protocol.ReadPosition
 	// mayHaveStagedDraft means that an fsync has tried to stage h.
 	mayHaveStagedDraft bool
 	// hasUnsyncedAppends means that O_APPEND writes follow the last fsync. Other events can have saved them.
@@ -293,15 +284,12 @@ func (c *Client) addHandle(ref model.FileRef, openLocation model.Location, snaps
 	handle := &Handle{
 		client: c, file: shared, opener: opener, user: options.User, onChange: options.OnChange,
 		inodeNumber:  inodeNumber,
-		openSequence: openSequence, writeLease: held, referenceCount: 1, openTime: clock.Now(), isAppender: options.Write && options.Append,
+		openSequence: openSequence, writeLease: held, referenceCount: 1, openTime: clock.Now(),
 	}
 	if handle.openLocation = openLocation; openLocation == ref.Location {
 		handle.separationCount.Store(snapshot.Stat.SeparationCount)
 	}
-	if held == nil {
-		handle.rotation = c.rotations.findRotation(ref.Location)
-		handle.rotation.getArchive().recordRead(opener, &snapshot.Stat, false)
-	} else {
+	if held != nil {
 		handle.shardOpenTime = &c.clocks.convertTime(handle.openTime, []statemachine.ShardID{ref.Location.Directory.Home()})[0]
 	}
 	shared.mutex.Lock()
@@ -332,7 +320,6 @@ func (c *Client) removeHandle(handle *Handle) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	handle.state.Close()
-	handle.closeIncompleteRead()
 	handle.setRegistered(false)
 	handle.dropUnsavedState()
 	c.guards.removeHandle(handle)

@@ -2,16 +2,21 @@ package client
 
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/reads"
 	"duplexfs.dev/duplexfs/internal/mount/process"
 )
 
-// The page cache hides the reads of a process that has inherited a descriptor. It counts as a reader
+// The page cache hides the reads of a process that has inherited a descriptor. It is suspected of one
 // when it closes the descriptor, or still has it when it is about to replace the file.
 
 // recordInheritedRead notes that the process reader can have read the base of h, unless it has a read of its own.
 func (h *Handle) recordInheritedRead(reader process.Thread) {
 	if reader != h.opener && reader != 0 && h.isRead.Load() && !h.getLastReadBy(reader).Exists {
-		h.recordBaseRead(reader, func() bool { return false })
+		read := h.describeBaseRead()
+		read.IsSuspected = true
+		if !h.client.reads.WouldSupersede(reads.Actor(reader), read) {
+			h.client.reads.RecordRead(reads.Actor(reader), read)
+		}
 	}
 }
 

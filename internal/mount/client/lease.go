@@ -195,7 +195,6 @@ func (c *Client) keepLease() {
 			previous = current
 			c.tasks.Go(func() { c.keepLocks(current) })
 		}
-		c.rotations.clock.setLeaseDeadline(time.Duration(current.trustedUntil.Load()))
 		select {
 		case <-time.After(current.duration / renewalsPerLease):
 		case <-c.renewalRequest:

@@ -76,7 +76,6 @@ func mutate[Request any](ctx context.Context, c *Client, held *lease,
 func sendMutation[Request any](ctx context.Context, c *Client, held *lease,
 	method rpc.Method[Request, protocol.FileReply], request *Request, id *model.RequestID,
 ) (*protocol.FileReply, error) {
-	defer c.rotations.clock.recordMutation(clock.Now())
 	shards := []statemachine.ShardID{any(request).(protocol.Routed).GetShard()}
 	if rename, isRename := any(request).(*protocol.RenameRequest); isRename {
 		shards = slices.Compact(append(shards, rename.Target.Directory.Home()))

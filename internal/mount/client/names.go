@@ -56,8 +56,7 @@ func (c *Client) acceptLookup(location model.Location, reply *protocol.LookupRep
 		return stat, nil, errNotFound
 	}
 	c.sightings.recordImport(location, reply.Snapshot.Stat.ImportIndex)
-	archive := c.rotations.findRotation(location).getArchive()
-	c.reads.recordLookup(location, &reply.Snapshot.Stat)
+	c.lookups.addLookup(location, &reply.Snapshot.Stat)
 	if reply.HasExtents && reply.Snapshot.Stat.Kind != model.KindDirectory {
 		c.recent.addSnapshot(&reply.Snapshot)
 		if needsContent {
@@ -69,9 +68,7 @@ func (c *Client) acceptLookup(location model.Location, reply *protocol.LookupRep
 		location = file.Ref.Location // A lookup of another name does not change the name that handles lock.
 		file.mutex.Unlock()
 	}
-	stat = c.mergeAppends(c.observeStat(location, reply.Snapshot.Stat))
-	archive.recordStat(&stat)
-	return stat, content, nil
+	return c.mergeAppends(c.observeStat(location, reply.Snapshot.Stat)), content, nil
 }
 
 // sendLookup asks the shard, and keeps the lease and the page of a directory that it finds.
@@ -121,9 +118,7 @@ func (c *Client) GetStat(ref model.FileRef) (model.Stat, error) {
 	if err != nil {
 		return model.Stat{}, err
 	}
-	stat := c.observeStat(reply.Location, reply.Snapshot.Stat)
-	c.rotations.findRotation(reply.Location).getArchive().recordStat(&stat)
-	return stat, nil
+	return c.observeStat(reply.Location, reply.Snapshot.Stat), nil
 }
 
 // GetExtendedAttributes returns the user.* attributes of an inode.
@@ -201,13 +196,10 @@ func (c *Client) RemoveEntry(thread process.Thread, request *protocol.RemoveRequ
 			return 0, err
 		}
 	}
-	c.describeRotation(thread, request)
 	if !request.IsDirectory {
-		file := c.reads.lookups.findLookup(request.Location)
-		request.LastRead = c.describeKnowledge(c.getCertainLastRead(thread, request.Location), thread.GetProcess(), file)
-	}
-	if request.IncompleteRead, err = c.keepHiddenWrites(thread, request.Location, false); err != nil {
-		return 0, err
+		request.LastRead = c.getLastReadForUnlink(thread, request.Location)
+		c.recordRemover(thread, request.Location)
+		c.keepSeparatedWrites(request.Location)
 	}
 	c.followAppendsAt(request.Location)
 	reply, err := c.sendRemoval(thread, request)
@@ -232,7 +224,6 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 	if err := c.saveBeforeRename(thread, request); err != nil {
 		return 0, err
 	}
-	startTime := clock.Now()
 	c.transferStaleRead(thread, request.Source)
 	request.LastRead = c.getLastReadOfName(thread, request.Target)
 	if err := c.reportReadsBelowTarget(thread, request); err != nil {
@@ -240,20 +231,18 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 	}
 	request.EarlierImport = c.sightings.findEarlierImport(request.Source, request.Target)
 	if request.Source != request.Target {
-		if request.IncompleteRead, err = c.keepHiddenWrites(thread, request.Target, true); err != nil {
-			return 0, err
-		}
+		c.recordRemover(thread, request.Target)
+		c.keepSeparatedWrites(request.Target)
 	}
 	c.followAppendsAt(request.Target)
-	source := c.describeFormerName(thread, request.Source)
+	source := c.lookups.findLookup(request.Source)
 	reply, err := mutateAs(c, thread, mountrpc.Rename, request, &request.ID)
 	if err != nil {
 		return 0, err
 	}
 	stat := reply.Snapshot.Stat
 	if request.Source != request.Target { // The kernel sends such a request if the two lookups gave different nodes.
-		c.markRotatedAppenders(thread, stat.Inode, 0)
-		c.rotations.recordRename(model.FileRef{Location: reply.Location, Inode: stat.Inode}, stat.Revision, source, startTime)
+		c.recordFormerName(thread, request.Source, source)
 	}
 	c.recordRenameTarget(request.Target, reply)
 	c.settleLastRead(thread, request.Target, request.LastRead, reply)

@@ -10,7 +10,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"duplexfs.dev/duplexfs/internal/mount/filestate"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -41,24 +40,6 @@ func (c *Client) reportProgress(listUnsaved func() []*Handle) {
 		}
 		return true
 	})
-}
-
-// reportFirstWrite tells the readers on other hosts that h has unsaved writes. A lock holder does not wait
-// for the reply, which would delay each handover. See journal/hidden-writes-on-another-host.md.
-func (h *Handle) reportFirstWrite() {
-	h.file.mutex.Lock()
-	progress := protocol.FileProgress{File: h.state.Target(), Base: h.state.Base().Stat.Revision, ModifyTime: protocol.NoModifyTime}
-	needsReport := progress.Base > 0 && h.state.NeedsSave() && h.writeLease.getActive().isTrusted()
-	isLocking := h.getWriteLock() != filestate.NoLock
-	h.file.mutex.Unlock()
-	filesByShard := map[statemachine.ShardID][]protocol.FileProgress{progress.File.Location.Directory.Home(): {progress}}
-	switch {
-	case !needsReport:
-	case isLocking:
-		go h.client.sendProgress(filesByShard) // ends within progressInterval
-	default:
-		h.client.sendProgress(filesByShard)
-	}
 }
 
 func (c *Client) listUnsavedHandles() []*Handle {

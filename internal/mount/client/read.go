@@ -118,7 +118,6 @@ func (h *Handle) readContent(caller *Caller, buffer []byte, offset uint64) (int,
 	}
 	extents, size := h.state.Content()
 	end := min(offset+uint64(len(buffer)), size)
-	h.rotation.getArchive().recordRead(h.opener, &h.state.Base().Stat, offset >= size)
 	if offset >= end {
 		h.state.RecordEndRead()
 		file.mutex.Unlock()

@@ -88,7 +88,8 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 			request.Unlock, request.GrantedWaiterID = &unlock.Lock, unlock.GrantedWaiterID
 		}
 	})
-	h.saveLocally() // also if the gateway's reply shows that this host has removed the file
+	// The gateway's reply can be the first sign that this host has removed the file.
+	err = cmp.Or(err, h.saveRemovedFile(ctx))
 	if err != nil {
 		return false, err
 	}
@@ -184,7 +185,7 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 func (h *Handle) needsCopyAfterRemoval() bool {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	return h.state.IsRotated() && h.state.HasWrites()
+	return h.state.IsSeparated() && h.state.HasWrites()
 }
 
 // rebaseLockedWrites follows the refusal to merge request, and reports whether h has advanced. The gateway remembers
@@ -240,9 +241,6 @@ func (h *Handle) newSaveRequest(needsBase bool) *protocol.SaveRequest {
 			request.OpenTime = h.shardOpenTime
 		}
 		request.Writes, request.Locked = h.file.resolveSegments(request.Writes), (h.isLocked() || h.client.guards.isGuarded(h)) && !h.state.IsDisowned()
-		if !h.isLocked() { // The holder of a lock on a PID file replaces it on purpose.
-			request.IncompleteRead = h.truncatedRead
-		}
 	}
 	return request
 }
@@ -335,19 +333,9 @@ func (h *Handle) finishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		}
 	}
 	h.recordOwnSave(request, reply)
-	if !h.state.IsRotated() {
-		h.client.rotations.findRotation(reply.Location).getArchive().recordSave(request, &reply.Snapshot.Stat)
-	}
 	if reply.Snapshot.Stat.Inode == h.file.Ref.Inode && !request.MayStayOpen { // The name now outlasts the lease.
 		h.file.exclusiveCreator = nil
 		h.file.updateRegistry()
-	}
-	if saved := &reply.Snapshot.Stat; saved.Inode == h.file.Ref.Inode && !request.Provisional && !request.Append && request.Retained == 0 && len(request.Writes) > 0 {
-		h.client.incompleteReads.recordRewrite(h.opener, saved.Inode, saved.Revision) // The file is now the process's own work.
-	}
-	h.client.incompleteReads.dropOwnReads(h.opener, request.File.Inode, request.Base)
-	if h.truncatedRead = nil; request.IncompleteRead != nil && request.Retained < request.BaseSize && reply.Snapshot.Stat.Inode == h.file.Ref.Inode {
-		h.client.incompleteReads.dropReadsBefore(h.file.Ref.Inode, request.Base)
 	}
 	if h.client.config.Strict && !request.Provisional {
 		h.needsExport.Store(true)

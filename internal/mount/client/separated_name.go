@@ -44,7 +44,7 @@ func (c *Client) keepSeparatedWrites(location model.Location) {
 		return h.file.Newest.SeparationCount > h.separationCount.Load() && h.file.Ref.Location == location && h.openLocation != location && h.state.IsWritable()
 	}) {
 		handle.file.mutex.Lock()
-		handle.state.MarkRotated()
+		handle.state.MarkSeparated()
 		handle.file.mutex.Unlock()
 	}
 }

@@ -38,7 +38,7 @@ func (h *Handle) IsShared() bool { return h.sharing != nil }
 
 // beginSharing completes a new handle for options with IsShared. It requires file.mutex.
 func (h *Handle) beginSharing(options OpenOptions) {
-	h.sharing, h.isAppender = &sharing{hadWriter: options.Write}, false
+	h.sharing = &sharing{hadWriter: options.Write}
 	if options.Write {
 		h.sharing.writerCount = 1
 	} else {

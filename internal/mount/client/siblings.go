@@ -97,9 +97,6 @@ func (h *Handle) joinWriters(ctx context.Context, options OpenOptions) error {
 	} else {
 		h.client.recordInheritedReads(h.opener, new(h.GetStat()))
 	}
-	if r := h.rotation; r != nil { // The open of an appender can end after the rename that it overlaps.
-		h.client.markRotatedAppenders(h.opener, r.file.Inode, r.startTime)
-	}
 	if options.Prepared == nil {
 		if err := h.advanceToLocalSaves(ctx, false); err != nil {
 			return err
@@ -107,11 +104,8 @@ func (h *Handle) joinWriters(ctx context.Context, options OpenOptions) error {
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	h.recordHiddenWrites()
 	if options.Truncate {
-		h.noteTruncation(h.opener)
 		h.truncateAs(h.opener, 0)
-		h.client.incompleteReads.recordRead(h.opener, h.file.Ref.Inode, h.state.Base().Stat.Revision)
 		h.watchRewriter(h.opener)
 		if held := h.client.guards.findNewGrant(options.Thread, h); held != nil { // An unlock of this file saves it.
 			h.client.guards.recordUse(held, h)
@@ -140,9 +134,6 @@ func (h *Handle) advanceToLocalSaves(ctx context.Context, wasLocked bool) error 
 // ObserveContent records that h's user knows of all its bytes, so that its writes do not race with them.
 // It also precedes a read from the page cache.
 func (h *Handle) ObserveContent() {
-	if !h.state.IsWritable() {
-		h.updateIncompleteRead(0)
-	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	h.state.ObservePreview(MaxFileSize)
@@ -159,7 +150,6 @@ func (h *Handle) previewWriters() {
 
 // showChanges follows a change of h. It requires file.mutex.
 func (h *Handle) showChanges() {
-	h.recordIncompleteReaders()
 	canBePreviewed, isAppender := h.canBePreviewed(), h.isUnsavedAppender()
 	for _, other := range h.file.handles {
 		if canBePreviewed {
@@ -232,4 +222,11 @@ func (h *Handle) listRelatives(saved *model.Stat) (relatives []*filestate.Handle
 		}
 	}
 	return relatives
+}
+
+// HidesWrites reports whether h has unsaved writes that a new reader cannot see.
+func (h *Handle) HidesWrites() bool {
+	h.file.mutex.Lock()
+	defer h.file.mutex.Unlock()
+	return h.state.HasWrites() && !h.state.IsVisible() && !h.state.IsConflicted()
 }

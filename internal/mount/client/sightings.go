@@ -16,6 +16,8 @@ const (
 	maxRenameLookupAge = time.Second
 )
 
+var locationSeed = maphash.MakeSeed()
+
 // sightings orders the imports that this host has seen against the files that it has created, which
 // two shards cannot do if the events are close. Its tables are direct-mapped: a collision leaves the
 // order to the gateways.
@@ -53,12 +55,6 @@ func (s *sightings) recordImport(location model.Location, importIndex uint64) {
 // recordCreation notes that the request that created file was sent after startTime.
 func (s *sightings) recordCreation(file model.FileRef, startTime time.Duration) {
 	s.creations.getSlot(file.Location).Store(&sighting{file.Location, uint64(file.Inode), startTime})
-}
-
-// hasCreation reports whether this host is known to have created file at its location.
-func (s *sightings) hasCreation(file model.FileRef) bool {
-	created := s.creations.findSighting(file.Location)
-	return created != nil && model.InodeID(created.value) == file.Inode
 }
 
 // findEarlierImport returns the protocol.RenameRequest.EarlierImport of a rename.

@@ -54,7 +54,6 @@ func (h *Handle) noteRead(thread process.Thread, start, end uint64) {
 // NoteSizeRead follows a GETATTR of thread that returns the size of h, and so shows that no byte follows the end.
 // One without hasHandle can also be the permission check of a call such as open, which shows the program nothing.
 func (h *Handle) NoteSizeRead(thread process.Thread, hasHandle bool) {
-	h.recordEmptySize(thread, hasHandle)
 	if h.state.IsWritable() && h.client.guards.sequence.Load() != h.openSequence && thread.IsSameProcess(h.opener) && (hasHandle || thread.MayBeCallingStat()) {
 		h.file.mutex.Lock()
 		defer h.file.mutex.Unlock()
@@ -161,7 +160,7 @@ func (h *Handle) hasDependentSibling() bool {
 func (h *Handle) NeedsExactReads() bool {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	return h.hasDependentSibling() || h.hasEmptyIncompleteRead() // The kernel answers a cached read of an empty file itself.
+	return h.hasDependentSibling()
 }
 
 // recordReadRange follows a READ request of thread for [start, end). One that fills the page cache includes read-ahead, so only the range

@@ -72,19 +72,11 @@ func (h *Handle) WriteAt(caller Caller, data []byte, offset uint64) error {
 	if offset != AppendOffset && offset+uint64(len(data)) > MaxFileSize {
 		return errFileTooLarge
 	}
-	var isFirstWrite bool
-	err := h.changeContent(caller, offset, uint64(len(data)), func(ctx context.Context) error {
-		h.file.mutex.Lock()
-		isFirstWrite = !h.state.HasWrites()
-		h.file.mutex.Unlock()
+	return h.changeContent(caller, offset, uint64(len(data)), func(ctx context.Context) error {
 		h.checkStream(offset, len(data))
 		h.bufferBytes(ctx, data, offset)
 		return h.compactExtents()
 	})
-	if err == nil && caller.Thread != 0 && offset != AppendOffset && isFirstWrite {
-		h.reportFirstWrite()
-	}
-	return err
 }
 
 // SetSize is ftruncate.
@@ -105,7 +97,6 @@ func (h *Handle) resizeFile(caller Caller, size uint64, canShrink bool) error {
 		h.file.mutex.Lock()
 		defer h.file.mutex.Unlock()
 		if canShrink {
-			h.noteTruncation(changer)
 			h.truncateAs(changer, size)
 		} else {
 			h.state.Extend(size, time.Now().UnixNano())
@@ -223,6 +214,7 @@ func (h *Handle) recordWriter(thread process.Thread, changer writer, change gap)
 		h.state.AdoptConflictedPreview()
 	}
 	h.state.EndPreview()
+	h.recordWriterAfterRemoval(changer.process)
 	h.closeFailure, h.informedThread = noCloseFailure, 0
 	h.changeCount, h.hasUnsyncedAppends = h.changeCount+1, h.hasUnsyncedAppends || isAppend
 	if h.state.Phase() <= filestate.Durable { // Like O_TRUNC, a truncation to 0 does not make its process a writer of later bytes.
@@ -319,7 +311,7 @@ func (h *Handle) forgetWriters() {
 		h.appendTimer.Stop()
 	}
 	h.appendTimer, h.writers, h.isStreaming, h.hasMappedStores = nil, nil, false, false
-	h.rewriteDeadline, h.origins, h.hasHiddenWrites = 0, unsavedOrigins{}, false
+	h.rewriteDeadline, h.origins = 0, unsavedOrigins{}
 	h.closeFailure, h.overdueWriteBacks.count = noCloseFailure, 0
 	h.storedPages = nil
 	h.saveCount++

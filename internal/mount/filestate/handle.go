@@ -74,8 +74,10 @@ type Handle struct {
 	// readAppends lists the bytes beyond size that the process has read through another handle, until an advance other than ExtendTo.
 	readAppends model.Ranges[bool]
 	stream      stream
-	// isRotated means that an unrelated process has renamed the file under this appender.
-	isRotated bool
+	// isSeparated follows MarkSeparated, and isWrittenByRemover follows SetWrittenByRemover.
+	isSeparated, isWrittenByRemover bool
+	// hasRetainedCopy means that the last SaveLocally has followed a NewRetentionRequest.
+	hasRetainedCopy bool
 
 	// savedRevision is the revision of the file that h has last published, or 0.
 	savedRevision model.Revision

@@ -11,20 +11,20 @@ import (
 // MarkLocal records that this host has removed the last name of f.
 func (f *File) MarkLocal() { f.isLocal, f.IsUnlinked = true, true }
 
-// MarkRotated records that h appends to a log that an unrelated process has renamed.
-func (h *Handle) MarkRotated() { h.isRotated = true }
+// MarkSeparated records that the name which h opened no longer has its file, and that this host removes another name of it.
+func (h *Handle) MarkSeparated() { h.isSeparated = true }
 
-// IsRotated reports whether MarkRotated was called.
-func (h *Handle) IsRotated() bool { return h.isRotated }
+// IsSeparated reports whether MarkSeparated was called.
+func (h *Handle) IsSeparated() bool { return h.isSeparated }
 
 // survivesRemoval reports whether the saves of h need a conflict copy after this host has removed their Target.
-// They end on the host only if it has removed the file that h opened, other than by a log rotation.
+// They end on the host only if it has removed the file that h opened.
 func (h *Handle) survivesRemoval() bool {
-	return h.isRotated || h.conflictCopy != nil && !h.file.isLocal
+	return h.isSeparated || h.conflictCopy != nil && !h.file.isLocal
 }
 
 func (h *Handle) sharesLocalRevisions() bool {
-	return h.file.isLocal && !h.isRotated
+	return h.file.isLocal && !h.isSeparated
 }
 
 // MarkUnlinked records that this host removed h's Target.
@@ -81,6 +81,7 @@ func (f *File) GetKeptExtents() model.Extents {
 // SaveLocally publishes the changes of h to the other handles. A save that loses a race stays with h
 // alone. relatives is as for FinishSave.
 func (h *Handle) SaveLocally(isLocked bool, relatives []*Handle) {
+	h.hasRetainedCopy = h.needsRetention()
 	file, last := h.file, h.FindLastRevision()
 	canPublish := last != nil && h.conflictCopy == nil && h.condition == usable
 	if canPublish && !h.isTruncated() && (h.phase == Appended || isLocked && file.unlockedRevision <= h.base.Stat.Revision && len(h.ListOverlaps(last)) == 0) {

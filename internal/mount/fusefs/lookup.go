@@ -84,9 +84,6 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if stat.Kind == model.KindFile {
 		purpose = readLookupPurpose(thread)
 	}
-	if err == nil && stat.Kind == model.KindFile && stat.Size == 0 && !purpose.sendsOpen {
-		fs.client.RecordEmptyFileLookup(thread, location, &stat)
-	}
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()

@@ -123,7 +123,7 @@ func (fs *fileSystem) dropSiblingPages(opened *description) {
 }
 
 // writeBackStores precedes an open that can read inode. The mount must know of earlier mapped stores, to show
-// them to that reader or to keep them after its removal of the file. It requires fs.mutex, and releases it meanwhile.
+// them to that reader if they are visible. It requires fs.mutex, and releases it meanwhile.
 func (fs *fileSystem) writeBackStores(inode model.InodeID) {
 	for _, target := range slices.Clone(fs.open.byInode[inode]) {
 		if _, hasPages := fs.open.pageCachers[target]; hasPages && !target.handle.HidesWrites() {

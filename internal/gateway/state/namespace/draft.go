@@ -64,7 +64,7 @@ func changeDraft(txn *statemachine.Txn, command *SaveCommand, entry *Entry) (err
 		end.RenameCount = entry.RenameCount
 	}
 	previous := loadDraft(txn, end)
-	if request.Stage && !request.IsRemovedByWriter {
+	if request.Stage {
 		err = stageDraft(txn, command, entry, end, previous)
 	} else if previous != nil {
 		endDraft(txn, previous, end.KeepsCopy)

@@ -30,8 +30,7 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 		remover := request.ID.Epoch
 		if txn.ClusterVersion < 4 {
 			remover = replayUnlinkRace(txn, directory, entry, command)
-		} else if !preserveHiddenWrites(txn, directory, entry, request.IncompleteRead) {
-			preserveUnreadAppends(txn, directory, entry, command)
+		} else {
 			preserveFileContent(txn, directory, entry, actionUnlink, request.LastRead)
 		}
 		unlinkEntry(txn, directory, entry, remover, 0)

@@ -15,17 +15,16 @@ func (h *host) appendToFile(base *protocol.FileReply, data string) *protocol.Fil
 	return h.saveFile(save)
 }
 
-func TestRemovalOfRotatedLogKeepsEachUnreadLineOnce(t *testing.T) {
+func TestAppendToARemovedLogIsKeptWithoutItsEarlierLines(t *testing.T) {
 	s := newSimulation(t)
 	writer, rotator := s.addHost("h1"), s.addHost("h2")
 	directory := writer.createDirectory(root, "logs")
 	log := writer.createFile(locate(directory, "log"), "read")
 	writer.appendToFile(log, "unread")
-	stat := log.Snapshot.Stat
-	request := protocol.RemoveRequest{ID: rotator.newID(), Location: log.Location, Rotated: &protocol.ReadPosition{Inode: stat.Inode, Revision: stat.Revision, Size: stat.Size}}
+	request := protocol.RemoveRequest{ID: rotator.newID(), Location: log.Location}
 	_, err := runMutation(rotator, namespace.Remove, namespace.RemoveCommand{Request: request})
 	require.NoError(t, err)
-	require.Equal(t, "unread", writer.readFile(locate(directory, writer.listDirectory(directory)[0].Name)))
+	require.Empty(t, writer.listDirectory(directory))
 	require.Equal(t, "late", writer.readFile(writer.appendToFile(log, "late").Location))
 	require.Equal(t, protocol.OutcomeUnlinked, rotator.appendToFile(log, "discarded").Outcome)
 }

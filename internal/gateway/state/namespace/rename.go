@@ -76,7 +76,9 @@ func receiveRename(txn *statemachine.Txn, rename *PendingRename) {
 	case target.IsDirectory():
 		beginRemoval(txn, target, &Removal{Rename: rename, ID: rename.Command.Request.ID})
 	default:
-		preserveHiddenWrites(txn, directory, target, rename.Command.Request.IncompleteRead)
+		if txn.ClusterVersion < 4 {
+			preserveHiddenWrites(txn, directory, target, rename.Command.Request.IncompleteRead)
+		}
 		unlinkEntry(txn, directory, target, rename.Command.Request.ID.Epoch, rename.Entry.Stat.Inode)
 		installRename(txn, directory, rename)
 	}

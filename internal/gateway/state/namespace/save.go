@@ -76,9 +76,6 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 			replaySaveRace(txn, file.directory, entry, request)
 		} else {
 			preserveBeforeSave(txn, file.directory, entry, request)
-			if request.Retained < request.BaseSize {
-				preserveHiddenWrites(txn, file.directory, entry, request.IncompleteRead)
-			}
 		}
 	}
 	switch {
@@ -257,7 +254,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	stampEdit(txn, entry, request.OpenTime)
 	if len(writes) == 0 {
 		recordTruncation(txn, entry)
-	} else if opened := request.OpenLocation; opened != nil && *opened != entry.location {
+	} else if opened := request.OpenLocation; txn.ClusterVersion < 4 && opened != nil && *opened != entry.location {
 		entry.FormerNameRevision = entry.Stat.Revision
 	}
 	restrictSquashedMask(command, entry)
