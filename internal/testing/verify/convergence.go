@@ -27,10 +27,11 @@ func (r *run) waitForConvergence(ctx context.Context) (record *history.History, 
 		isLate := limit.Err() != nil
 		r.report.ConvergenceSeconds = max(r.report.ConvergenceSeconds, time.Since(start).Seconds())
 		record = r.recorder.GetHistory()
-		record.IsStrict, record.MountTimeout = r.IsStrict, r.getMountTimeout()
+		record.IsStrict, record.MountTimeout, record.RaceWindow = r.IsStrict, r.getMountTimeout(), r.getRaceWindow()
 		var violations []check.Violation
 		state, readErr := r.reader.readState(ctx)
 		if readErr == nil {
+			state.ReadTime = r.recorder.Now()
 			record.Final = state
 			violations = check.CheckFinalState(record).Violations
 		}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
 )
 
 // The lengths are coprime, so that consecutive seeds cover every combination.
@@ -43,6 +45,15 @@ func (c *Config) getMountTimeout() time.Duration {
 		return 0
 	}
 	return *timeout
+}
+
+// getRaceWindow assumes the default for an existing cluster.
+func (c *Config) getRaceWindow() time.Duration {
+	flags := pflag.NewFlagSet("gateway", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	window := flags.Duration("race-window", history.DefaultRaceWindow, "")
+	_ = flags.Parse(c.Cluster.GatewayArgs) // A gateway has refused an invalid value.
+	return *window
 }
 
 func selectBySeed[T any](seed uint64, options []T) T { return options[seed%uint64(len(options))] }

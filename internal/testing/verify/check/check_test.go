@@ -20,7 +20,9 @@ type builder struct {
 }
 
 func newBuilder(path string) *builder {
-	return &builder{document: path, path: path, History: history.History{Final: history.State{Versions: map[string][]history.Version{}}}}
+	return &builder{document: path, path: path, History: history.History{
+		RaceWindow: history.DefaultRaceWindow, Final: history.State{Versions: map[string][]history.Version{}},
+	}}
 }
 
 func (b *builder) addOperation(side history.Side, kind history.Kind, method history.Method) *history.Operation {
@@ -197,9 +199,10 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addVersion(racePath, 1)
 			b.addPut(2).Call = 0
 		}},
-		{"PUT that began after a save replaces it", racePath, "", func(b *builder) {
+		{"PUT after the race window replaces a save", racePath, "", func(b *builder) {
 			b.addSave(history.Create, 1, 0)
 			b.addVersion(racePath, 1)
+			b.now += b.RaceWindow
 			b.addPut(2)
 		}},
 		{"PUT that a save moved to its backup is kept", racePath, "", func(b *builder) {
@@ -229,7 +232,7 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addVersion(racePath, 3)
 			b.addVersion(copyPath, 2)
 		}},
-		{"own host unlinks unsaved writes", racePath, "", func(b *builder) { b.addSaveAfterUnlink("h0/remover") }},
+		{"own host unlinks unsaved writes", racePath, Durability, func(b *builder) { b.addSaveAfterUnlink("h0/remover") }},
 		{"another host unlinks unsaved writes", racePath, Durability, func(b *builder) { b.addSaveAfterUnlink("h1/remover") }},
 		{"killed writer leaves a conflict copy", racePath, "", func(b *builder) {
 			b.addKilledWrite()

@@ -3,28 +3,22 @@ package check
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
 )
 
-// The documented defaults of the time after a save in which a PUT counts as racing.
-const (
-	raceWindow       = 2 * time.Second
-	raceWindowPerMiB = time.Second
-)
-
-// checkAcknowledgedWrites checks P1 and P6: each acknowledged write is in the final state, under
-// its name or in a conflict copy, or was replaced by a mutation whose side already had it.
+// checkAcknowledgedWrites checks P1 and P6: each acknowledged write is in the final state, under its name or in a
+// copy, unless a rule of replacement.go permits a mutation to destroy it.
 func (c *checker) checkAcknowledgedWrites(document *document) {
 	for index, write := range document.mutations {
 		if write.Kind != history.Write || !write.IsAcknowledged() {
 			continue
 		}
 		c.countCheck(Durability)
-		isReplacement := func(mutation *history.Operation) bool { return canReplaceOnMount(document, mutation, write) }
+		isReplacement := func(mutation *history.Operation) bool { return c.canReplaceOnMount(document, mutation, write) }
 		isRetained := c.isRetained(document, write)
-		if c.isInFinalState(document, write) || isRetained && c.canBeRetained(document, write) || slices.ContainsFunc(document.mutations[index+1:], isReplacement) ||
+		if c.isInFinalState(document, write) || isRetained && c.canBeRetained(document, write) ||
+			slices.ContainsFunc(document.mutations[index+1:], isReplacement) ||
 			slices.ContainsFunc(document.mutations[:index], isReplacement) || c.isReplacedInBucket(document, write) {
 			continue
 		}
@@ -71,64 +65,6 @@ func isCopyOfWrite(document *document, path string, write *history.Operation) bo
 		slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
 			return save.MakesBackup() && isConflictCopyOf(path, save.GetBackupPath())
 		})
-}
-
-// canReplaceOnMount reports whether mutation may have replaced write without a race.
-func canReplaceOnMount(document *document, mutation, write *history.Operation) bool {
-	published := max(write.Call, write.SaveCall)
-	switch {
-	case mutation.Side != history.File || mutation.IsKilled || mutation == write || mutation.Method == history.Insert:
-		return false
-	case mutation.Base != 0:
-		return mutation.Base == write.Value
-	case mutation.Kind == history.Delete && isAfterLastRead(document, write, mutation):
-		return false
-	case mutation.Kind == history.Delete, (mutation.Method == history.Replace || mutation.MakesBackup()) && write.Side == history.File:
-		// Only the writer's own host can discard unsaved writes, as a local file system does.
-		return mutation.GetCompletion() > published || (mutation.GetHost() == write.GetHost() && mutation.GetCompletion() > write.Call)
-	case mutation.IsBlindSave():
-		return mutation.Acquired > published && !isAfterLastRead(document, write, mutation)
-	default:
-		return false
-	}
-}
-
-// isAfterLastRead reports whether write is an upload that began after the last read by the process of save.
-func isAfterLastRead(document *document, write, save *history.Operation) bool {
-	read := document.findLastRead(save)
-	return write.Side == history.Object && read != nil && read.IsAcknowledged() && read.Value > 0 && read.Return < write.Call
-}
-
-// isReplacedInBucket reports whether write reached the bucket and an object client made the next version.
-func (c *checker) isReplacedInBucket(document *document, write *history.Operation) bool {
-	return slices.ContainsFunc(c.positions[write.Value], func(position versionPosition) bool {
-		versions := c.Final.Versions[position.key]
-		return position.index+1 < len(versions) && slices.ContainsFunc(document.mutations, func(mutation *history.Operation) bool {
-			return mutation.Path == position.key && canBeAuthor(mutation, versions[position.index+1]) && !isRacingPut(mutation, write)
-		})
-	})
-}
-
-// isRacingPut reports whether put began before save, and landed within the time after it for which
-// the conflict rule keeps both.
-func isRacingPut(put, save *history.Operation) bool {
-	window := raceWindow + raceWindowPerMiB*time.Duration(put.Size)/(1<<20)
-	return (put.Method == history.Put || put.Method == history.SlowPut) && save.Side == history.File &&
-		put.Call < save.SaveCall && put.GetCompletion() < save.SaveCall+window
-}
-
-// canBeAuthor reports whether the request of an object client may have created version.
-func canBeAuthor(mutation *history.Operation, version history.Version) bool {
-	switch {
-	case mutation.Side != history.Object:
-		return false
-	case mutation.IsAcknowledged():
-		return mutation.VersionID == version.ID
-	case mutation.Kind == history.Delete:
-		return version.IsDeleteMarker
-	default:
-		return slices.Contains(version.Content.Writes, mutation.Value)
-	}
 }
 
 // getTreeRoot returns the first two components of path. No rename leaves that directory.

@@ -33,8 +33,23 @@ func (c *checker) settleLostEdits() {
 	}
 }
 
-// checkLostEdits checks that each edit that failed by the rule has its copy.
+// canLoseSilently reports whether another rule than that of two saves can have made edit a conflict copy.
+func canLoseSilently(document *document, edit *history.Operation) bool {
+	return slices.ContainsFunc(document.mutations, func(other *history.Operation) bool {
+		savesInPlace := other.IsEditInPlace() || other.Method == history.Truncate
+		return !savesInPlace && !isVisibleOnMount(document, other, edit.Call)
+	})
+}
+
+// checkLostEdits checks that each edit that failed by the rule has its copy, and that each loser has failed.
 func (c *checker) checkLostEdits(document *document) {
+	for _, edit := range filterOperations(document.mutations, (*history.Operation).IsEditInPlace) {
+		isCopy := slices.ContainsFunc(c.finalPaths[edit.Value], IsConflictCopy)
+		if isCopy && edit.IsAcknowledged() && hasRace(document, edit) && !canLoseSilently(document, edit) {
+			c.reportViolation(ConflictRule, listOperations(edit),
+				"edit %d lost to another save, but the call that saved it succeeded", edit.Value)
+		}
+	}
 	for _, edit := range filterOperations(document.mutations, c.isLostEdit) {
 		c.countCheck(ConflictRule)
 		if !slices.ContainsFunc(c.finalPaths[edit.Value], IsConflictCopy) {

@@ -33,6 +33,7 @@ func (b *builder) addLateRename(delay time.Duration) {
 func (b *builder) addOverlappingEdits() *history.Operation {
 	b.MountTimeout = time.Minute
 	b.addSave(history.Create, 1, 0)
+	b.now += time.Second
 	winner, loser := b.addSave(history.Edit, 2, 1), b.addSave(history.Edit, 3, 1)
 	loser.Call, loser.Acquired = winner.Call-2, winner.Call-1
 	b.addVersion(b.path, 2)
@@ -49,6 +50,139 @@ func requireViolations(t *testing.T, b *builder, expected Promise) {
 	require.Equal(t, expected == "", len(violations) == 0, "%v", violations)
 	for _, violation := range violations {
 		require.Equal(t, expected, violation.Promise, violation.Message)
+	}
+}
+
+func (b *builder) addUnlink(client string) {
+	b.addOperation(history.File, history.Delete, "").Client = client
+	b.Final.Versions[b.path] = append(b.Final.Versions[b.path], history.Version{ID: "marker", IsDeleteMarker: true})
+}
+
+// addBlindSave adds save value of a process that has read nothing, and its export.
+func (b *builder) addBlindSave(method history.Method, value payload.WriteID) *history.Operation {
+	save := b.addSave(method, value, 0)
+	save.Client = "h0/other"
+	b.addVersion(b.path, value)
+	return save
+}
+
+func (b *builder) addExportedSave() {
+	b.addSave(history.Create, 1, 0)
+	b.addVersion(b.path, 1)
+}
+
+// Write 1 is the loser in each history.
+func TestLoserOfAPossibleRaceNeedsARetainedCopy(t *testing.T) {
+	for name, build := range map[string]func(*builder){
+		"export under a PUT": func(b *builder) {
+			b.addExportedSave()
+			b.now += b.RaceWindow - time.Minute
+			b.addPut(2)
+		},
+		"unread PUT under a rewrite": func(b *builder) {
+			b.addPut(1)
+			b.addRead(history.File, 1)
+			b.addBlindSave(history.Truncate, 2)
+		},
+		"unread PUT under a rename": func(b *builder) {
+			b.addPut(1)
+			b.addBlindSave(history.Replace, 2)
+		},
+		"PUT under the rename of an older file": func(b *builder) {
+			save := b.addSave(history.Replace, 2, 0)
+			b.now += 2 * b.RaceWindow
+			b.addPut(1)
+			save.RenameCall, save.Return = b.now+1, b.now+2
+			b.addVersion(b.path, 2)
+		},
+		"PUT under a reader that a restart has forgotten": func(b *builder) {
+			b.addPut(2)
+			b.addRead(history.File, 2)
+			b.Faults = []history.Fault{{Name: "gateway-power-loss-all", Start: b.now, End: b.now + 1}}
+			b.addPut(1)
+			b.addUnlink("")
+		},
+		"unexported save under an unlink": func(b *builder) {
+			b.addSave(history.Create, 1, 0)
+			b.addUnlink("h0/other")
+		},
+		"unexported save under the unlink of a backup": func(b *builder) {
+			b.addSave(history.Create, 1, 0)
+			b.addBlindSave(history.BackupCreate, 2)
+		},
+		"unexported save under the rename of an older file": func(b *builder) {
+			b.addSave(history.Create, 1, 0)
+			rename := b.addBlindSave(history.Replace, 2)
+			rename.Call, rename.Acquired = 0, 1
+		},
+		"unexported save with another open": func(b *builder) {
+			save := b.addSave(history.Create, 1, 0)
+			b.addRead(history.File, history.Empty).Client = "h0/reader"
+			b.Operations[1].Call += 10
+			save.Client, save.SaveCall, save.Return = "h0/writer", b.now+1, b.now+2
+			b.now += time.Second
+			b.addUnlink("h0/writer")
+		},
+		"save of a removed file": func(b *builder) {
+			b.addUnlink("h0/other")
+			save := b.addSave(history.Create, 1, 0)
+			save.Client, save.Call = "h0/writer", 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder(retentionPath)
+			build(b)
+			violations := b.findViolations()
+			require.Len(t, violations, 1)
+			require.Contains(t, violations[0].Message, "acknowledged write 1 to race/f.dat is lost")
+			b.addRetainedCopy(1)
+			requireViolations(t, b, "")
+		})
+	}
+}
+
+func TestReplacementWithoutARaceNeedsNoCopy(t *testing.T) {
+	for name, build := range map[string]func(*builder){
+		"PUT with the metadata of the export": func(b *builder) {
+			b.addExportedSave()
+			b.addPut(2).KeepsMetadata = true
+		},
+		"multipart upload": func(b *builder) {
+			b.addExportedSave()
+			b.addPut(2).Method = history.Multipart
+		},
+		"PUT that the writer has read": func(b *builder) {
+			b.addPut(1)
+			b.addRead(history.File, 1).Client = "h0/other"
+			b.addBlindSave(history.Truncate, 2)
+		},
+		"unread PUT after the window": func(b *builder) {
+			b.addPut(1)
+			b.now += b.RaceWindow
+			b.addBlindSave(history.Truncate, 2)
+		},
+		"unlink of an unread PUT": func(b *builder) {
+			b.addPut(1)
+			b.addUnlink("h0/other")
+		},
+		"unlink of an exported save": func(b *builder) {
+			b.addExportedSave()
+			b.addUnlink("h0/other")
+		},
+		"unlink by the saver": func(b *builder) {
+			b.addSave(history.Create, 1, 0)
+			b.addUnlink("")
+		},
+		"rename of a newer file": func(b *builder) {
+			b.addSave(history.Create, 1, 0)
+			b.addBlindSave(history.Replace, 2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder(retentionPath)
+			build(b)
+			requireViolations(t, b, "")
+		})
 	}
 }
 
@@ -97,6 +231,10 @@ func TestOnlyALostEditFailsWithoutAFault(t *testing.T) {
 	}{
 		"with its copy": {"", func(b *builder) {
 			failWithIOError(b.addOverlappingEdits())
+			b.addVersion(retentionCopyPath, 3)
+		}},
+		"acknowledged": {ConflictRule, func(b *builder) {
+			b.addOverlappingEdits()
 			b.addVersion(retentionCopyPath, 3)
 		}},
 		"without its copy": {ConflictRule, func(b *builder) { failWithIOError(b.addOverlappingEdits()) }},

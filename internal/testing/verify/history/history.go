@@ -108,6 +108,9 @@ const (
 	Empty  payload.WriteID = -2
 )
 
+// DefaultRaceWindow is the documented default of History.RaceWindow.
+const DefaultRaceWindow = 15 * time.Minute
+
 // Never is the completion time of a failed mutation, which may take effect after it has returned.
 const Never = time.Duration(math.MaxInt64)
 
@@ -296,6 +299,8 @@ type State struct {
 	Versions map[string][]Version `json:"versions"`
 	// Retained maps the key of each retained copy, without the prefix of those, to its content.
 	Retained map[string]payload.Content `json:"retained"`
+	// ReadTime is when the reading of the state ended.
+	ReadTime time.Duration `json:"read_time"`
 }
 
 // GetObjects returns the current content of each key that exists, and the directories that the keys imply.
@@ -320,5 +325,7 @@ type History struct {
 	IsStrict bool `json:"is_strict"`
 	// MountTimeout is the --timeout of the mounts, or 0 if it is unknown.
 	MountTimeout time.Duration `json:"mount_timeout"`
-	Final        State         `json:"final"`
+	// RaceWindow is the --race-window of the gateways.
+	RaceWindow time.Duration `json:"race_window"`
+	Final      State         `json:"final"`
 }
