@@ -241,7 +241,8 @@ func (e *execution) drawDirectoryIndex(intakeShare float64) uint32 {
 
 func (e *execution) createDocument(side side) error {
 	header := e.history.beginWrite()
-	file := newFile{e.drawDirectoryIndex(e.config.IntakeShare), uint32(header.Sequence), uint32(header.Sequence)}
+	sequence := uint32(header.Sequence)
+	file := newFile{e.drawDirectoryIndex(e.config.IntakeShare), sequence, sequence, hashMount(e.mount)}
 	if _, err := e.writeContent(side, e.getNewFileKey(file), header); err != nil {
 		return err
 	}
@@ -267,7 +268,11 @@ func (e *execution) renameOrUnlinkFile() error {
 	}
 	oldPath := e.mount + e.getNewFileKey(file)
 	if e.kind == unlinkAction {
-		return os.Remove(oldPath)
+		err := os.Remove(oldPath)
+		if err == nil {
+			e.unreadRemovals.recordUnlink(file, e.mount)
+		}
+		return err
 	}
 	file.number = e.history.clock.Add(1)
 	if e.source.Uint64()%2 == 0 {

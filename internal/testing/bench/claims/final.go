@@ -31,7 +31,7 @@ func (g *generator) checkFinalState(ctx context.Context) error {
 	deadline := time.Now().Add(g.config.ConvergenceTimeout)
 	lostKeys, logErr := g.config.Cluster.LostEventLog.ReadKeys()
 	mayLoseAnyEvent := g.losesEvents && logErr != nil // The store is on another machine.
-	checks := g.listFinalChecks(ctx)
+	checks := append(g.listFinalChecks(ctx), g.listRemovalChecks()...)
 	g.results.FinalChecks = len(checks)
 	var retries errgroup.Group
 	retries.SetLimit(maxRetriedCheckCount)

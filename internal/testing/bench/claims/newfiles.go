@@ -11,6 +11,8 @@ type newFile struct {
 	// number is unique within the generator, and changes with each rename.
 	number   uint32
 	sequence uint32
+	// mountHash is the hashMount of the mount that has saved it.
+	mountHash uint32
 }
 
 const documentSuffix = ".pdf"

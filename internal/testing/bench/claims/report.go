@@ -60,6 +60,7 @@ type Report struct {
 	PeakResidentMiB      map[string]uint64  `json:"peak_resident_mib"`
 	BucketRequests       map[string]int64   `json:"gateway_bucket_requests"`
 	DailyPrice           map[string]float64 `json:"bucket_dollars_per_day"`
+	RetainedCopies       RetainedCopies     `json:"retained_copies"`
 	WriteRequestsPerSave float64            `json:"bucket_writes_per_save"`
 	ReadRequestsPerPut   float64            `json:"bucket_heads_and_lists_per_put"`
 
@@ -88,6 +89,7 @@ func (r *Results) BuildReport() *Report {
 		Actions:           map[string]bench.Latency{}, Cores: map[string]float64{}, CPUPerOperation: map[string]float64{},
 		PrivateMiB: r.Usage.PrivateMiB, PeakResidentMiB: r.Usage.PeakResidentMiB,
 		BucketRequests: r.BucketRequests, FinalChecks: r.FinalChecks, DroppedActions: r.DroppedActions, Problems: &r.Problems,
+		RetainedCopies: r.RetainedCopies,
 	}
 	var counts [actionKindCount]int64
 	var operationCount, actionCount int64

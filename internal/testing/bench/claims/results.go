@@ -36,6 +36,7 @@ type Results struct {
 	MountCount        int
 	PreparedDocuments int
 	FinalChecks       int
+	RetainedCopies    RetainedCopies
 	DroppedActions    int64
 	Elapsed           time.Duration
 	FinalCheckTime    time.Duration
@@ -186,6 +187,8 @@ func MergeResults(parts []*Results) (*Results, error) {
 func (r *Results) addResults(part *Results) {
 	r.MountCount += part.MountCount
 	r.FinalChecks += part.FinalChecks
+	r.RetainedCopies.Count += part.RetainedCopies.Count
+	r.RetainedCopies.Bytes += part.RetainedCopies.Bytes
 	r.DroppedActions += part.DroppedActions
 	r.Elapsed = max(r.Elapsed, part.Elapsed)
 	r.FinalCheckTime = max(r.FinalCheckTime, part.FinalCheckTime)

@@ -41,11 +41,12 @@ type generator struct {
 
 	start time.Time
 	// runPrefix starts the name of each file that any generator creates in this run.
-	runPrefix  string
-	history    *history
-	newFiles   [2]fileSet // By the side that created them.
-	racedRanks sync.Map
-	editQueues editQueues
+	runPrefix      string
+	history        *history
+	newFiles       [2]fileSet // By the side that created them.
+	racedRanks     sync.Map
+	editQueues     editQueues
+	unreadRemovals unreadRemovals
 
 	nextSampleOffsets [2]atomic.Int64
 	probes            sync.WaitGroup
@@ -82,6 +83,7 @@ func Run(ctx context.Context, config Config) (*Results, error) {
 		return nil, fmt.Errorf("prepare the documents: %w", err)
 	}
 	slog.Info("the documents are prepared", "duration", time.Since(preparationStart).Round(time.Millisecond))
+	earlierCopies := g.measureRetainedCopies(ctx)
 	if err := g.waitForStart(ctx); err != nil {
 		return nil, err
 	}
@@ -92,6 +94,7 @@ func Run(ctx context.Context, config Config) (*Results, error) {
 		return nil, context.Cause(ctx)
 	}
 	g.results.FinalCheckTime = g.getElapsed() - g.results.Elapsed
+	g.results.RetainedCopies = g.measureRetainedCopies(ctx).subtract(earlierCopies)
 	g.results.addEdits(g.history.edits)
 	return g.results, nil
 }
