@@ -4,6 +4,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/chunk"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -23,6 +24,8 @@ type nodeStatus struct {
 	HasSkippedMessages bool
 	// OwnershipState is a bucket.OwnershipState.
 	OwnershipState uint8
+	// RetainedCopies is the sum over the led shards.
+	RetainedCopies namespace.RetentionTotals
 }
 
 // State relates the two sides of one path.

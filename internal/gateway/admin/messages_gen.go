@@ -537,8 +537,8 @@ func (z inspectRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Sync.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sync")
@@ -556,6 +556,11 @@ func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsDiskFull)
 	o = msgp.AppendBool(o, z.HasSkippedMessages)
 	o = msgp.AppendUint8(o, z.OwnershipState)
+	o, err = z.RetainedCopies.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RetainedCopies")
+		return
+	}
 	return
 }
 
@@ -640,6 +645,14 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.RetainedCopies.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetainedCopies")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -654,7 +667,7 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *nodeStatus) Msgsize() (s int) {
-	s = 1 + z.Sync.Msgsize() + z.Chunks.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s = 1 + z.Sync.Msgsize() + z.Chunks.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + z.RetainedCopies.Msgsize()
 	return
 }
 

@@ -47,7 +47,8 @@ type Status struct {
 	StuckCount uint64     `json:"stuck_count"`
 	StuckKeys  []StuckKey `json:"stuck_keys"`
 
-	ChunkBytes uint64 `json:"chunk_bytes"`
+	ChunkBytes     uint64                    `json:"chunk_bytes"`
+	RetainedCopies namespace.RetentionTotals `json:"retained_copies"`
 
 	hasTransitions                   bool
 	suspendedCount, unrecoveredCount int
@@ -76,6 +77,7 @@ func (s *Status) MarshalJSON() ([]byte, error) {
 		for _, name := range []string{"hosts", "import_backlog", "export_lag_seconds", "export_backlog", "move_backlog", "stuck_count"} {
 			fields[name] = nil
 		}
+		fields["retained_copies"] = nil
 	}
 	return json.Marshal(fields)
 }
@@ -116,6 +118,11 @@ func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty
 		report.HasTransitions = report.HasTransitions || !isSettled
 		if leases, err := namespace.ListLeases.Call(ctx, leader, leader.Shard, &wire.Empty{}); err == nil {
 			report.HostCount += len(leases.Leases)
+		}
+		totals, err := namespace.GetRetentionTotals.Call(ctx, leader, leader.Shard, &wire.Empty{})
+		if err == nil {
+			totals.AdvanceTo(time.Now().UnixNano())
+			report.RetainedCopies.AddTotals(totals)
 		}
 	}
 	report.Sync = *s.Syncer.GetStatus(ctx)
@@ -158,6 +165,7 @@ func (c *Client) GetStatus(ctx context.Context) *Status {
 func (s *Status) addReport(report *nodeStatus) {
 	total := report.Sync.SumShards()
 	s.HostCount += report.HostCount
+	s.RetainedCopies.AddTotals(&report.RetainedCopies)
 	s.suspendedCount += report.SuspendedCount
 	s.unrecoveredCount += report.UnrecoveredCount
 	s.HasFeed = s.HasFeed || report.Sync.HasFeed

@@ -64,6 +64,7 @@ func (s *Status) Print(output io.Writer) {
 	fmt.Fprintf(output, "Import:\t%s, backlog %s\n", importLag, s.FormatFigure("%d", s.ImportBacklog))
 	fmt.Fprintf(output, "Export:\tlag %s, backlog %s\n", s.FormatFigure("%.1f s", s.ExportLagSeconds), s.FormatFigure("%d", s.ExportBacklog))
 	fmt.Fprintf(output, "Moves:\tbacklog %s\n", s.FormatFigure("%d", s.MoveBacklog))
+	fmt.Fprintf(output, "Retained copies:\t%s\n", s.FormatFigure("%s", formatRetention(&s.RetainedCopies)))
 	fmt.Fprintf(output, "Chunks:\t%s on all gateways\n", humanize.IBytes(s.ChunkBytes))
 	fmt.Fprintln(output, "\nGATEWAY\tADDRESS\tSTATE\tHEALTH\tLEADERS")
 	for _, node := range s.Nodes {

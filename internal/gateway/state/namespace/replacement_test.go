@@ -179,7 +179,7 @@ func TestFinishedCopyLeavesNoRecord(t *testing.T) {
 		return true
 	})
 	totals := mustCall(h.simulation, namespace.GetRetentionTotals.Operation, root.Home(), &wire.Empty{})
-	require.Equal(t, namespace.RetentionTotals{Count: 1, Bytes: 5}, *totals)
+	require.Equal(t, namespace.RetentionAmount{Count: 1, Bytes: 5}, totals.Total)
 }
 
 func TestStampsOfVersionThreeEqualTheLoggedOnes(t *testing.T) {

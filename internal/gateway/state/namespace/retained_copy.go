@@ -18,7 +18,7 @@ import (
 // both rows.
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple RetainedCopy RetentionTotals
+//msgp:vartuple RetainedCopy
 
 const (
 	tableRetainedCopy    = 0x65 // key: RetainedCopy
@@ -34,9 +34,6 @@ type RetainedCopy struct {
 	// Invariant: the record holds one reference to each distinct chunk of Source.Snapshot.
 	Source ExportSource
 }
-
-// RetentionTotals counts the retained copies that one shard has exported since the cluster began or was recovered.
-type RetentionTotals struct{ Count, Bytes uint64 }
 
 // CopyRetained is the event emitted for each new retained copy.
 type CopyRetained struct {
@@ -160,8 +157,7 @@ func finishRetainedCopy(txn *statemachine.Txn, query *keytable.KeyQuery) (*wire.
 	txn.Delete(makeRetainedCopyKey(query.Key))
 	keytable.UnmarkRetainedKey(txn, query.Key)
 	totals := loadRetentionTotals(txn)
-	totals.Count++
-	totals.Bytes += record.Source.Snapshot.Stat.Size
+	totals.addCopy(txn.Time, record.Source.Snapshot.Stat.Size)
 	kv.SetRecord(txn, []byte{tableRetentionTotals}, totals)
 	return nil, nil
 }
