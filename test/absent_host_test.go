@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,8 +51,8 @@ func TestLocklessWritesSurviveAnAbsenceLongerThanTheGracePeriod(t *testing.T) {
 		f.waitForCollection(baseSize + 1)
 	})
 	require.NoError(t, created.Close())
-	require.NoError(t, raced.Close())
-	require.NoError(t, synced.Close())
+	require.ErrorIs(t, raced.Close(), syscall.EIO)
+	require.ErrorIs(t, synced.Close(), syscall.EIO)
 	f.waitForTree(tree{
 		"created": large, "raced": "other", "raced.conflict": "edit" + base[len("edit"):],
 		"raced-synced": "other", "raced-synced.conflict": base + "edit",
@@ -92,7 +93,7 @@ func TestAbsentHostKeepsEachBase(t *testing.T) {
 		for _, name := range []string{"copied", "locked", "extended"} {
 			f.hosts[1].writeFile(name, "other")
 		}
-		require.NoError(t, rival.Close()) // Its conflict copy refers to the base again.
+		require.ErrorIs(t, rival.Close(), syscall.EIO) // Its conflict copy refers to the base again.
 		releaseExports()
 		f.runTool("drain")
 		// This chunk's grace period begins after those of the bases.
@@ -101,7 +102,7 @@ func TestAbsentHostKeepsEachBase(t *testing.T) {
 		f.waitForCollection(baseSize + 3)
 	})
 	for _, edit := range edits {
-		require.NoError(t, edit.Close())
+		require.ErrorIs(t, edit.Close(), syscall.EIO)
 	}
 	edited := "edit" + base[len("edit"):]
 	f.hosts[1].runScript("rm $(grep -l ^rival copied.conflict-*)")

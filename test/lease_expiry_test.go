@@ -124,11 +124,13 @@ func TestWritersWithoutLocksContinueAfterLeaseExpiry(t *testing.T) {
 	daemon.runScript("for name in edited raced redirected; do printf base > $name; done; flock edited true")
 	files := []*fileagent.File{
 		daemon.startWrite("created", os.O_WRONLY|os.O_CREATE, large),
-		daemon.startWrite("recreated", os.O_WRONLY|os.O_CREATE, "before"),
 		daemon.openFile("log", appendFlags),
 		daemon.startWrite("edited", os.O_WRONLY, "before"),
-		daemon.startWrite("raced", os.O_WRONLY, "before"),
 		daemon.startWrite("scratch", exclusiveCreateFlags, "before"),
+	}
+	losers := []*fileagent.File{
+		daemon.startWrite("recreated", os.O_WRONLY|os.O_CREATE, "before"),
+		daemon.startWrite("raced", os.O_WRONLY, "before"),
 	}
 	require.NoError(t, daemon.Unlink("scratch"))
 	idleLock := daemon.openFile("lock", os.O_RDWR|os.O_CREATE)
@@ -142,6 +144,10 @@ func TestWritersWithoutLocksContinueAfterLeaseExpiry(t *testing.T) {
 	})
 	for _, file := range files {
 		require.NoError(t, errors.Join(file.WriteAll([]byte(" after")), file.Close()))
+	}
+	for _, file := range losers {
+		require.NoError(t, file.WriteAll([]byte(" after")))
+		require.ErrorIs(t, file.Close(), syscall.EIO)
 	}
 	require.NoError(t, idleLock.Lock(exclusiveFlock))
 	require.ErrorIs(t, f.hosts[1].openFile("lock", os.O_RDWR|os.O_CREATE).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
