@@ -1,5 +1,7 @@
 # A mount without CAP_SYS_PTRACE published the half of a terminated Node or Java program
 
+Replaced by [a rule that fails closed](bugs/failing-open-without-tracing.md).
+
 - **Case:** apps/10, a part of [K17](untraceable-killed-writer.md). **Found by** the independent test of ordinary programs.
 - **Symptom:** after SIGTERM or SIGPIPE, another user's half rewrite replaced the file.
 - **Cause:** the exit status was unreadable, and no signal was pending: Node raises it again for one thread, and the JVM exits with 143.

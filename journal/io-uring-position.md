@@ -1,5 +1,7 @@
 # Writes through io_uring overwrote each other
 
+A [probe at the start](bugs/failing-open-without-tracing.md#io_uring) has since replaced the fix below.
+
 - **Case:** clients/01. **Found by** the independent test of the clients.
 - **Symptom:** Node saved 512 KiB of a 2 MB file, and one read of a 10-byte file returned its bytes six times. Every call succeeded.
 - **Cause:** a kernel defect, which each writable handle exposed by `FOPEN_DIRECT_IO`. Some versions of `fs/fuse/file.c` send each asynchronous call on such a file through `fuse_direct_IO`, which does not advance `ki_pos`.

@@ -1,5 +1,7 @@
 # Two bugs that the kernel's interface keeps open
 
+The second has since been [fixed](bugs/uncovered-mask.md).
+
 **Found by** the review of the documented limits. The first option for K7 was built, and failed in [an experiment](requests-that-are-equal.md). The others were rejected from reading.
 
 ## A flock outlasts its last close (K7)

@@ -1,5 +1,7 @@
 # Two revisions of a bind-mounted file share one page cache
 
+Since [narrowed](bugs/uncovered-mask.md#two-revisions-in-one-page-cache).
+
 - **Case:** K19, from the project's own documentation. It stays open.
 - **Symptom:** a program maps a file through a bind mount or `/proc/PID/fd`, while an older revision is mapped through the same one. Both mappings show the pages of one revision.
 - **Cause:** each snapshot needs its own kernel inode, which only a lookup can supply, and such an open makes none. Its reads and writes bypass the page cache, but a mapping cannot.

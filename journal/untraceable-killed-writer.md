@@ -1,5 +1,7 @@
 # A mount that is not root published the half of another user's killed writer
 
+Replaced by [a rule that fails closed](bugs/failing-open-without-tracing.md).
+
 K17, from the documented limits.
 
 **Cause.** `/proc` shows the exit code only to a process that may trace.

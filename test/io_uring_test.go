@@ -61,9 +61,11 @@ func TestRingAdvancesTheFilePosition(t *testing.T) {
 	skipWithoutRings(t)
 	t.Run("default", func(t *testing.T) { checkRingPosition(useSharedCluster(t)) })
 	t.Run("defect", func(t *testing.T) {
-		checkRingPosition(startPrivateCluster(t, devcluster.Config{
+		f := startPrivateCluster(t, devcluster.Config{
 			Gateways: 1, Stores: 1, MountArgs: []string{"--emulate-ring-defect"},
-		}))
+		})
+		checkRingPosition(f)
+		t.Log(f.cluster.Hosts[0].ReadLogTail(5)) // It says whether this kernel has the defect.
 	})
 }
 

@@ -35,6 +35,7 @@ func TestOpensAndSavesDoNotUncoverAMaskedFile(t *testing.T) {
 	}
 }
 
+// Not every kernel drops an entry after EIO.
 func TestLookupThatTimesOutDoesNotUncoverAMaskedFile(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})

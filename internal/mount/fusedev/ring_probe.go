@@ -36,7 +36,7 @@ const (
 	probeNodeID  = 1<<63 | 1<<61
 	probeName    = ".duplexfs-ring-probe"
 	probeBytes   = 2
-	probeTimeout = 200 * time.Millisecond
+	probeTimeout = 2 * time.Second
 )
 
 // ringProbe is the file system of the probe's file.

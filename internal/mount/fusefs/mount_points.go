@@ -12,10 +12,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
-// A lookup that returns another node or an error makes the kernel detach each mount on or below that name, in all
-// namespaces, which uncovers what a container masks. The kernel does not report mounts, but each begins with a lookup
-// by mount, move_mount or an open with O_PATH. A name that has had one keeps its node while a mount table lists it,
-// and its further opens get secondary descriptions. See journal/bugs/uncovered-mask.md.
+// A lookup that returns another node, or on most kernels an error, makes the kernel detach each mount on or below that
+// name, in all namespaces, which uncovers what a container masks. The kernel does not report mounts, but each begins
+// with a lookup by mount, move_mount or an open with O_PATH. A name that has had one keeps its node while a mount table
+// lists it, and its further opens get secondary descriptions. See journal/bugs/uncovered-mask.md.
 
 // mountCheckInterval is how long a name counts as a mount point without another reading of the mount tables.
 const mountCheckInterval = time.Second
@@ -99,8 +99,8 @@ func (fs *fileSystem) keepMountPoint(covered *node, stat *model.Stat, thread pro
 }
 
 // protectMounts returns the result for a lookup of location that has failed with code. Unless the name is gone, it
-// is ENOMEM above a mount: the kernel keeps an entry only after that error and EINTR, which programs repeat for ever.
-// It requires fs.mutex, and releases it meanwhile.
+// is ENOMEM above a mount: most kernels keep an entry only after that error and EINTR, which programs repeat
+// for ever. It requires fs.mutex, and releases it meanwhile.
 func (fs *fileSystem) protectMounts(code fuse.Status, location model.Location, thread process.Thread) fuse.Status {
 	if code != fusedev.StatusTimeout && code != fuse.EIO || fs.entries[location] == nil {
 		return code

@@ -10,6 +10,7 @@ import (
 // tested, it does that for a process that may use a ring. See journal/io-uring-position.md.
 // It follows addDescription, precedes the reply, and must not be called under fs.mutex.
 func (fs *fileSystem) cacheForRing(header *fuse.InHeader, out *fuse.OpenOut) {
+	fs.device.AwaitRingProbe()
 	position := fs.device.GetRingPosition()
 	if position == fusedev.RingPositionAdvances {
 		return
