@@ -78,6 +78,9 @@ last import. The same confusion had hidden such a PUT from the rule for stale re
 Seed 3019 of the test with edited objects renamed an object over an unexported save. The object was older than the save, but its event was late, so it
 counted as newer. The comparison now subtracts the delay of the import.
 
+Seeds 11084 and 57598 found a path that did not call the function at all: a save whose base an import had moved to a conflict copy goes to that copy, and the base
+was a PUT that nobody had read. Seed 36191 renamed an older object over a PUT with the bytes of the previous save.
+
 ## Replay of older logs
 
 The former rules stay in `replacement_replay.go`. To check them, the schedule explorer of the previous release logged each command of 6,000 random

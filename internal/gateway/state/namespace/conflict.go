@@ -129,7 +129,10 @@ func DisplaceToConflictCopy(txn *statemachine.Txn, directory *Directory, entry *
 		passed.ImportedSource, passed.FormerSource = own.ImportedSource, own.FormerSource
 	}
 	duplicate.Sync.Fallbacks, duplicate.Sync.OriginalKey, duplicate.Sync.OriginalBase = entry.Sync.listPendingOrigins(), entry.Sync.OriginalKey, entry.Sync.OriginalBase
-	entry.Sync.Source, entry.Displaced = nil, &Displacement{entry.Stat.Revision, duplicate.GetRef()}
+	entry.Sync.Source, entry.Displaced = nil, &Displacement{Revision: entry.Stat.Revision, Copy: duplicate.GetRef()}
+	if entry.Began == nil && entry.Stat.Revision == entry.Stat.ImportRevision {
+		entry.Displaced.Import = entry.getImportStamp()
+	}
 	PutEntry(txn, duplicate)
 }
 

@@ -42,6 +42,14 @@ func (r *resolution) getRedirect() *Result {
 	return &Result{Step: StepRetry, Reply: protocol.FileReply{Location: r.forward.Location}}
 }
 
+// getDisplacement returns the Entry.Displaced that the inode has, or had at its removal.
+func (r *resolution) getDisplacement() *Displacement {
+	if r.entry != nil {
+		return r.entry.Displaced
+	}
+	return r.forward.Displaced
+}
+
 // GetGeneration returns the current generation of forwarding records. Records of the current and the
 // previous generation are in force, so each lasts at least one interval between Reclaim commands.
 func GetGeneration(reader kv.Reader) uint64 { return kv.GetUint64(reader, []byte{tableGeneration}) }

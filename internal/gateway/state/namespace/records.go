@@ -176,6 +176,8 @@ type Conflict struct {
 type Displacement struct {
 	Revision model.Revision
 	Copy     model.FileRef
+	// Import is set if Revision is an object write.
+	Import *Stamp
 }
 
 // Directory is the record that a directory has on its home shard, beside its entries.

@@ -264,8 +264,8 @@ func (z *Directory) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Displacement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -275,6 +275,15 @@ func (z *Displacement) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Copy")
 		return
+	}
+	if z.Import == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Import.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Import")
+			return
+		}
 	}
 	return
 }
@@ -304,6 +313,25 @@ func (z *Displacement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Import = nil
+		} else {
+			if z.Import == nil {
+				z.Import = new(Stamp)
+			}
+			bts, err = z.Import.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Import")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -319,6 +347,11 @@ func (z *Displacement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Displacement) Msgsize() (s int) {
 	s = 1 + z.Revision.Msgsize() + z.Copy.Msgsize()
+	if z.Import == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Import.Msgsize()
+	}
 	return
 }
 
@@ -416,16 +449,9 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Displaced == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Displaced.Revision.MarshalMsg(o)
+		o, err = z.Displaced.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Displaced", "Revision")
-			return
-		}
-		o, err = z.Displaced.Copy.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Displaced", "Copy")
+			err = msgp.WrapError(err, "Displaced")
 			return
 		}
 	}
@@ -780,36 +806,10 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Displaced == nil {
 				z.Displaced = new(Displacement)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Displaced.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Displaced")
 				return
-			}
-			for zb0006 > 0 {
-				bts, err = z.Displaced.Revision.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Displaced", "Revision")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				bts, err = z.Displaced.Copy.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Displaced", "Copy")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -921,42 +921,42 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0007 uint8
-			zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+			var zb0006 uint8
+			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Writer")
 				return
 			}
-			z.Writer = keytable.Writer(zb0007)
+			z.Writer = keytable.Writer(zb0006)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Predecessors")
 			return
 		}
-		if cap(z.Predecessors) >= int(zb0008) {
-			z.Predecessors = (z.Predecessors)[:zb0008]
+		if cap(z.Predecessors) >= int(zb0007) {
+			z.Predecessors = (z.Predecessors)[:zb0007]
 		} else {
-			z.Predecessors = make([]Predecessor, zb0008)
+			z.Predecessors = make([]Predecessor, zb0007)
 		}
 		for za0003 := range z.Predecessors {
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Predecessors", za0003)
 				return
 			}
-			for zb0009 > 0 {
+			for zb0008 > 0 {
 				z.Predecessors[za0003].Key, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Predecessors", za0003, "Key")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				bts, err = z.Predecessors[za0003].Version.UnmarshalMsg(bts)
@@ -964,7 +964,7 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Predecessors", za0003, "Version")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				bts, err = z.Predecessors[za0003].Revision.UnmarshalMsg(bts)
@@ -972,10 +972,10 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Predecessors", za0003, "Revision")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0009 > 0; zb0009-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -995,16 +995,16 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "FormerOrigins")
 			return
 		}
-		if cap(z.FormerOrigins) >= int(zb0010) {
-			z.FormerOrigins = (z.FormerOrigins)[:zb0010]
+		if cap(z.FormerOrigins) >= int(zb0009) {
+			z.FormerOrigins = (z.FormerOrigins)[:zb0009]
 		} else {
-			z.FormerOrigins = make([]FormerOrigins, zb0010)
+			z.FormerOrigins = make([]FormerOrigins, zb0009)
 		}
 		for za0004 := range z.FormerOrigins {
 			bts, err = z.FormerOrigins[za0004].UnmarshalMsg(bts)
@@ -1016,16 +1016,16 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "EarlierInodes")
 			return
 		}
-		if cap(z.EarlierInodes) >= int(zb0011) {
-			z.EarlierInodes = (z.EarlierInodes)[:zb0011]
+		if cap(z.EarlierInodes) >= int(zb0010) {
+			z.EarlierInodes = (z.EarlierInodes)[:zb0010]
 		} else {
-			z.EarlierInodes = make([]model.InodeID, zb0011)
+			z.EarlierInodes = make([]model.InodeID, zb0010)
 		}
 		for za0005 := range z.EarlierInodes {
 			bts, err = z.EarlierInodes[za0005].UnmarshalMsg(bts)
@@ -1112,7 +1112,7 @@ func (z *Entry) Msgsize() (s int) {
 	if z.Displaced == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Displaced.Revision.Msgsize() + z.Displaced.Copy.Msgsize()
+		s += z.Displaced.Msgsize()
 	}
 	s += z.TruncationBase.Msgsize() + z.TruncationRevision.Msgsize() + msgp.Int64Size
 	if z.Superseded == nil {
@@ -1266,16 +1266,9 @@ func (z *Forward) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Displaced == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Displaced.Revision.MarshalMsg(o)
+		o, err = z.Displaced.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Displaced", "Revision")
-			return
-		}
-		o, err = z.Displaced.Copy.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Displaced", "Copy")
+			err = msgp.WrapError(err, "Displaced")
 			return
 		}
 	}
@@ -1361,36 +1354,10 @@ func (z *Forward) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Displaced == nil {
 				z.Displaced = new(Displacement)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Displaced.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Displaced")
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Displaced.Revision.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Displaced", "Revision")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Displaced.Copy.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Displaced", "Copy")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1422,19 +1389,19 @@ func (z *Forward) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Tail == nil {
 				z.Tail = new(RemovedTail)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tail")
 				return
 			}
-			for zb0004 > 0 {
+			for zb0003 > 0 {
 				z.Tail.Key, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Tail", "Key")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				bts, err = z.Tail.Snapshot.UnmarshalMsg(bts)
@@ -1442,10 +1409,10 @@ func (z *Forward) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Tail", "Snapshot")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1502,7 +1469,7 @@ func (z *Forward) Msgsize() (s int) {
 	if z.Displaced == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Displaced.Revision.Msgsize() + z.Displaced.Copy.Msgsize()
+		s += z.Displaced.Msgsize()
 	}
 	s += z.Remover.Msgsize() + z.Replacer.Msgsize()
 	if z.Tail == nil {

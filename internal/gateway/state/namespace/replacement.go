@@ -80,6 +80,8 @@ const (
 	roleVacatedWrite
 	// roleMovedWrite is an object write that the last file of the name has brought from another name.
 	roleMovedWrite
+	// roleDisplacedWrite is an object write in the conflict copy entry, to which a save from it goes.
+	roleDisplacedWrite
 )
 
 // judgeReplacement is the rule for races. The first matching case applies.
@@ -89,6 +91,12 @@ func judgeReplacement(txn *statemachine.Txn, r *replacement, v victim) verdict {
 		case r.request.IsRacing, !v.entry.HasPreviousVersion(r.request): // The client cannot have seen the content.
 			return verdictConflictCopy
 		case r.request.MayBeRacing:
+			return verdictRetainedCopy
+		}
+		return verdictReplace
+	}
+	if v.role == roleDisplacedWrite {
+		if !r.read.Exists && isWithinRaceWindow(txn, &v.write.Stamp, nil, v.write.Object.Size) {
 			return verdictRetainedCopy
 		}
 		return verdictReplace
@@ -132,12 +140,16 @@ func preserveReplacedContent(
 		entry = nil
 	}
 	for _, v := range r.listVictims(txn, directory, location, entry, lastWrite) {
-		switch judgeReplacement(txn, r, v) {
-		case verdictConflictCopy:
-			v.makeConflictCopy(txn, directory, location.Name, r)
-		case verdictRetainedCopy:
-			v.makeRetainedCopy(txn, directory, location.Name, r)
-		}
+		r.preserveVictim(txn, directory, location.Name, v)
+	}
+}
+
+func (r *replacement) preserveVictim(txn *statemachine.Txn, directory *Directory, name string, v victim) {
+	switch judgeReplacement(txn, r, v) {
+	case verdictConflictCopy:
+		v.makeConflictCopy(txn, directory, name, r)
+	case verdictRetainedCopy:
+		v.makeRetainedCopy(txn, directory, name, r)
 	}
 }
 
@@ -157,10 +169,8 @@ func preserveFileContent(
 
 // preserveBeforeSave precedes the application of request to entry.
 func preserveBeforeSave(txn *statemachine.Txn, directory *Directory, entry *Entry, request *protocol.SaveRequest) {
-	writesBase := len(request.Writes) > 0 && request.Writes[0].Offset < request.BaseSize
 	switch {
-	case request.Abandon, request.Resume != 0:
-	case request.BaseSize > 0 && request.Retained == request.BaseSize && !writesBase: // An append destroys nothing.
+	case request.Abandon, request.Resume != 0, isPureAppend(request):
 	case request.Provisional:
 		preserveFileContent(txn, directory, entry, actionPrepareTruncation, request.LastRead)
 	case request.Retained < request.BaseSize:
@@ -168,6 +178,28 @@ func preserveBeforeSave(txn *statemachine.Txn, directory *Directory, entry *Entr
 	default:
 		preserveFileContent(txn, directory, entry, actionEdit, request.LastRead)
 	}
+}
+
+// preserveDisplacedBase precedes the application of request to duplicate, the conflict copy that displaced names.
+func preserveDisplacedBase(
+	txn *statemachine.Txn, duplicate resolution, displaced *Displacement, request *protocol.SaveRequest,
+) {
+	entry := duplicate.entry
+	if displaced.Import == nil || !entry.isWholeObject() || isPureAppend(request) || txn.ClusterVersion < 4 {
+		return
+	}
+	write := &ObjectWrite{
+		Stamp: *displaced.Import, Object: entry.Extents[0].Object, Kind: entry.Stat.Kind,
+		Attributes: entry.Stat.Attributes,
+	}
+	r := &replacement{action: actionEdit, read: request.LastRead}
+	r.preserveVictim(txn, duplicate.directory, request.File.Location.Name, victim{write, entry, roleDisplacedWrite})
+}
+
+// isPureAppend reports whether request keeps every byte of a non-empty base.
+func isPureAppend(request *protocol.SaveRequest) bool {
+	writesBase := len(request.Writes) > 0 && request.Writes[0].Offset < request.BaseSize
+	return request.BaseSize > 0 && request.Retained == request.BaseSize && !writesBase
 }
 
 func classifyTruncation(size uint64) action {
@@ -276,9 +308,13 @@ func (e *Entry) HasPreviousVersion(request *keytable.Import) bool {
 // hasUnexportedBytes reports whether e is a non-empty file whose content no version in the bucket has.
 func (e *Entry) hasUnexportedBytes() bool {
 	isExported := e.Sync.Source != nil && e.Sync.Revision >= e.Stat.Revision
-	isWholeObject := len(e.Extents) == 1 && e.Extents[0].Object != nil &&
+	return e.Stat.Kind == model.KindFile && e.Stat.Size > 0 && !isExported && !e.isWholeObject()
+}
+
+// isWholeObject reports whether the content of e is exactly that of one version.
+func (e *Entry) isWholeObject() bool {
+	return len(e.Extents) == 1 && e.Extents[0].Object != nil &&
 		e.Extents[0].Length == e.Stat.Size && e.Extents[0].Object.Size == e.Stat.Size
-	return e.Stat.Kind == model.KindFile && e.Stat.Size > 0 && !isExported && !isWholeObject
 }
 
 // hasOnlyNameOfImportedBytes reports whether e has bytes of an object write, and no other name.
@@ -362,7 +398,8 @@ func (r *replacement) orderWrite(txn *statemachine.Txn, v victim) writeOrder {
 	case v.role == roleVacatedWrite && order != writePrecedesSource: // Otherwise the earlier write precedes it too.
 		order, _ = orderSource(txn, r.source, v.write, nil)
 	}
-	if order == writePrecedesSource && r.source.canHaveExistedBefore(stamp, r.destroysBytesOf(v)) {
+	isCurrent := r.destroysBytesOf(v) || v.isInEntry() && v.entry.Imported != nil
+	if order == writePrecedesSource && r.source.canHaveExistedBefore(stamp, isCurrent) {
 		return writeFollowsSource
 	}
 	return order

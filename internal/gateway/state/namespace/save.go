@@ -328,10 +328,7 @@ func recordWrittenRanges(txn *statemachine.Txn, entry *Entry, writes model.Exten
 // findDisplacedBase returns the conflict copy to which an import moved the base of a save, if nothing
 // has changed or renamed that copy since.
 func findDisplacedBase(txn *statemachine.Txn, command *SaveCommand, file *resolution) (resolution, bool) {
-	displaced := file.forward.Displaced
-	if file.entry != nil {
-		displaced = file.entry.Displaced
-	}
+	displaced := file.getDisplacement()
 	// Unfinished content must not replace the confirmed save in that copy.
 	if displaced == nil || displaced.Revision != command.Request.Base || command.Request.HasInexactBase || command.Request.Unfinished && txn.ClusterVersion >= 3 {
 		return resolution{}, false
@@ -357,6 +354,7 @@ func restrictCopyMode(txn *statemachine.Txn, mode uint32, winner *Entry) uint32 
 func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolution) (*Entry, error) {
 	request, winner := &command.Request, file.entry
 	if existing, found := findDisplacedBase(txn, command, file); found {
+		preserveDisplacedBase(txn, existing, file.getDisplacement(), request)
 		attributes := existing.entry.Stat.Attributes
 		request.Mask.Copy(&attributes, &request.Attributes)
 		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, restrictCopyMode(txn, attributes.Mode, winner)
