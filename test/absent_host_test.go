@@ -76,7 +76,7 @@ func TestAbsentHostKeepsEachBase(t *testing.T) {
 	releaseExports := f.holdExports("")
 	base := "x" + generateContent(1, baseSize)
 	f.hosts[1].writeFile("copied", base)
-	rival := f.hosts[1].startWrite("copied", os.O_WRONLY, "rival")
+	rival := f.startProcess(1).startWrite("copied", os.O_WRONLY, "rival")
 	edits := []*fileagent.File{
 		f.hosts[0].startWrite("copied", os.O_WRONLY, "edit"),
 		f.startEditOfUnexportedBase("locked", base, func(file *fileagent.File) {
