@@ -17,4 +17,6 @@ A HEAD omits the lock without an error if the caller may not read it. Options fo
 | Repeat that test periodically | A test object stays for good under a default retention, and the answer for an absent key need not depend on the permission. First attempt, dropped. |
 | Ask for each setting that the HEAD lacked | Exact. It costs up to two GETs for each rename, only on a bucket with Object Lock. Chosen, beside the test at start. |
 
+On MinIO, with the shipped policy less one permission, the gateway refused to start in each case but `s3:PutObjectLegalHold`. MinIO sets the hold of a PUT without that permission, so none is lost.
+
 A gateway that may not ask whether the bucket has Object Lock does not start, since it could not keep the promise.

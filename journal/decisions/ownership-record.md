@@ -21,6 +21,8 @@ A check is one HEAD; the body is read only for a new version. The first attempt 
 the idle rate to 1.43 HEADs per second and gateway. `recover` now rewrites the record after it has announced removals, and a gateway looks for its removal only
 when the version changes. The rate is 0.71 per second, as before.
 
+From the start of `duplexfs dev` with 3 gateways to a first save took 1.64, 1.63 and 1.14 s before, and 1.02, 1.23 and 1.51 s with the record, alternately on a shared machine.
+
 ## The wait
 
 A gateway admits a request or signs a write for 5 s after the start of its last successful read. A request takes effect within one lease, and a write within 25 s.

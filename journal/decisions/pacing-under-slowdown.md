@@ -24,6 +24,7 @@ That is deliberate: from the gateway's side it looks like object clients that us
 |---|---|---|
 | 20 writes a second accepted, 4 writers for 20 s, one gateway | 8,167 PUTs for 871 files | 440 PUTs for 407 files |
 | 40 accepted, 200 offered for 90 s, 3 gateways | thousands absent after 65 s | 3,509 saves (39 a second), none absent |
+| 150 accepted, 200 offered for 50 s, 3 gateways, and an object client that sends 10 PUTs a second; one run each | 155 of its 463 PUTs refused | 7 of 453 refused; 7,367 saves |
 | Move of 3,000 files, 500 accepted | not measured again | 3,343 writes |
 
 Exports that `duplexfs sync` or strict mode waits for are not paced; their callers retry every 100 ms.
