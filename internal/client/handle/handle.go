@@ -238,6 +238,7 @@ func (h *Handle) beginChange(isAppend bool, modifyTime int64) bool {
 	if h.unread.isSuperseded || h.unread.strictness == anyChange && !isAppend {
 		h.loseRace()
 	}
+	h.unread.isChanged = len(h.unread.ranges) > 0
 	h.modifyTime, h.isTimeExplicit, h.isOvertaken, h.isStaged = modifyTime, false, false, false
 	return true
 }

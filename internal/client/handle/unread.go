@@ -40,8 +40,9 @@ type unreadBytes struct {
 	strictness strictness
 	// before is the draft before those advances. It is nil if the handle has been saved since.
 	before *draft
-	// isOverwritten means that a change has replaced some of the bytes under partialOverwrite.
-	isOverwritten bool
+	// isChanged means that a change has followed the advances. isOverwritten means that one has replaced some of the
+	// bytes under partialOverwrite.
+	isChanged, isOverwritten bool
 	// isSuperseded means that an advance has dropped the writes of before. Any change continues those.
 	isSuperseded bool
 	// followsLock means that the advance for the current lock has decided ranges, so FinishLock keeps them.
@@ -105,7 +106,7 @@ func (h *Handle) classifyAdvance(before, next *draft, cause Cause) (_ strictness
 	switch {
 	case h.origin == originOpen, before.size == 0 && !h.expectsEmpty:
 		return anyOverwrite, false
-	case h.copy != nil || !next.hasBaseContent() || newer.Revision <= h.revisionReadElsewhere:
+	case h.copy != nil, !next.hasBaseContent() && (!cause.isOwn() || !next.HasWrites()), newer.Revision <= h.revisionReadElsewhere:
 		return anyOverwrite, false
 	case newer.HasImportedBytesAfter(base):
 		return anyChange, true
@@ -248,7 +249,9 @@ func (h *Handle) loseRace() {
 	switch {
 	case !h.canChange() || h.copy != nil:
 		return
-	case unread.before != nil && isExpected && (unread.before.size == 0 || !h.HasWrites()):
+	case unread.before != nil && isExpected && !unread.isChanged:
+		h.replaceDraft(*unread.before, false)
+	case unread.before != nil && isExpected && unread.before.size == 0:
 		h.replaceDraft(h.rebaseOnto(*unread.before), false)
 	case !h.isInexact && h.base.Stat.Revision > 0:
 		h.base.Stat.Revision--

@@ -132,14 +132,6 @@ func (s *Session) findNewestGrant(id TaskID) *grant {
 	return nil
 }
 
-// HoldsLock reports whether the actor of caller holds a lock. It does no I/O.
-func (s *Session) HoldsLock(caller Caller) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	locker := s.actors[caller.Actor]
-	return locker != nil && len(locker.holders) > 0
-}
-
 // IsEditUnderLock reports whether the actor of caller or an ancestor holds an exclusive lock on a part of the file
 // of f, or on all of any file.
 func (f *File) IsEditUnderLock(caller Caller) bool {

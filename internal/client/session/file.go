@@ -92,7 +92,7 @@ type Status struct {
 	IsDirty, HasWrites bool
 	// IsFileLocked means that a caller on this host holds or requests a lock on the file.
 	IsFileLocked bool
-	// AwaitsRead means that the Session must learn of the next read, by ReadAt, ReadPages or RecordRead.
+	// AwaitsRead means that the Session must learn of the next read, by ReadAt or ReadPages.
 	AwaitsRead bool
 }
 

@@ -125,8 +125,6 @@ type Opens struct {
 	HasStaleReader bool
 	// IsWrittenOrLocked means that a handle is open for writing, or has locked the file.
 	IsWrittenOrLocked bool
-	// HasVisibleChanges means that a new handle would read more than the saved revision.
-	HasVisibleChanges bool
 }
 
 // DescribeOpens relates the open handles of a file to stat, its newest revision. It does no I/O.
@@ -141,8 +139,6 @@ func (s *Session) DescribeOpens(stat *model.Stat) (opens Opens) {
 		isStale := h.Base().Stat.Revision < stat.Revision && !h.CanAdvanceTo(stat, byAppend)
 		opens.HasStaleReader = opens.HasStaleReader || isStale && !h.IsWritable()
 		opens.IsWrittenOrLocked = opens.IsWrittenOrLocked || len(h.files) > 0 && (h.IsWritable() || h.hasLocked)
-		opens.HasVisibleChanges = opens.HasVisibleChanges || h.IsVisible()
 	}
-	opens.HasVisibleChanges = opens.HasVisibleChanges || len(s.jobs[makeSaveKey(file)]) > 0
 	return opens
 }

@@ -98,7 +98,7 @@ func checkFlockUpgrade(f *fixture) {
 	require.NoError(f.t, holder.SetLock(parent, makeFlock(parent, model.LockShared), blocking))
 	upgraded := make(chan error, 1)
 	go func() { upgraded <- waiter.SetLock(parent, makeFlock(parent, model.LockExclusive), blocking) }()
-	f.waitUntil(func() bool { return !local.HoldsLock(parent) })
+	f.waitUntil(func() bool { return local.getRecordedMode(waiter, 0) == model.LockNone })
 
 	require.NoError(f.t, holder.SetLock(parent, makeFlock(parent, model.LockExclusive), LockOptions{}))
 	other.write(parent, holder, 0, "new")

@@ -16,7 +16,7 @@ import (
 const maxSymlinkBytes = 4095
 
 // ErrNeverSaved is the result of a link to a file that another actor has created and not saved yet.
-var ErrNeverSaved = status.Errorf(status.Unsupported, "the file cannot get another name before its first save")
+var ErrNeverSaved = status.Errorf(status.WouldBlock, "the file cannot get another name before its first save")
 
 // Entry is the result of a lookup.
 type Entry struct {
@@ -186,7 +186,7 @@ func (s *Session) linkFile(ctx context.Context, caller Caller, request *protocol
 	s.transferStaleRead(caller, request.File.Location, source.stat)
 	request.User, request.LastRead = caller.User, s.describeTarget(caller, request.Location, false).lastRead
 	reply, err := mutateAs(ctx, s, caller.Actor, mountrpc.Link, request, &request.ID)
-	if status.Is(err, status.Unsupported) {
+	if status.Is(err, status.WouldBlock) {
 		err = ErrNeverSaved
 	}
 	if err != nil {

@@ -91,17 +91,6 @@ func (f *File) PeekAt(buffer []byte, offset uint64) (int, error) {
 	return h.read(ctx, Caller{}, buffer, offset, readInternally)
 }
 
-// RecordRead records a read call for [start, end) that a cache of the front end has answered.
-func (f *File) RecordRead(caller Caller, start, end uint64) {
-	f.session.mutex.Lock()
-	defer f.session.mutex.Unlock()
-	h := f.handle
-	end = max(start, min(end, h.Size()))
-	if seen := h.observeRead(caller, start, end, readByCall); seen != nil {
-		f.session.recordRead(seen)
-	}
-}
-
 // readPurpose says what a read shows the program.
 type readPurpose uint8
 

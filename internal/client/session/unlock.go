@@ -48,7 +48,8 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 		isSurvivor := held.killedCloser != 0 && len(h.files) > 0 && h.IsIncomplete() && len(h.authors.writers) > 0 &&
 			!h.authors.includes(Caller{Actor: held.killedCloser})
 		isListed := slices.ContainsFunc(release.drafts, func(draft protectedDraft) bool { return draft.handle == h })
-		if h.mayHaveUnsavedChanges() && !isSurvivor && !isListed {
+		needsSave := h.mayHaveUnsavedChanges() || h == f.handle && h.State() == handle.Lost
+		if needsSave && !isSurvivor && !isListed {
 			release.drafts = append(release.drafts, protectedDraft{h, h.saving.generation, isForeign})
 		}
 	}
@@ -84,7 +85,7 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 // mayHaveUnsavedChanges reports whether a save of h has anything to do or to report.
 func (h *openHandle) mayHaveUnsavedChanges() bool {
 	return h.hasChanges() || h.saving.needsExport || h.IsMerged() || h.saving.postponedRelatives != nil ||
-		h.State() == handle.Lost || h.Failure() != nil && h.authors.firstSequence != 0
+		h.Failure() != nil && h.authors.firstSequence != 0
 }
 
 // saveDrafts fails at once if an outcome is unknown, and otherwise tries each. If the last has applied unlock, which
