@@ -62,16 +62,18 @@ func (h *Handle) DropOvertakenTruncation() bool {
 	return isDropped
 }
 
-// NewRetentionRequest describes the content of h as a retained copy of file. If h has only extended its base, that has
-// only the new bytes.
-func (h *Handle) NewRetentionRequest(file model.FileRef) *protocol.SaveRequest {
+// NewRetentionRequest describes the content of h as a retained copy of file. It has only the new bytes of an append,
+// or of any extension if hasEarlierCopy, so that the copies of a log do not repeat its lines.
+func (h *Handle) NewRetentionRequest(
+	file model.FileRef, newest *model.Stat, hasEarlierCopy bool,
+) *protocol.SaveRequest {
 	var start uint64
-	if h.kind == Appended || h.kind == Extended {
+	if h.kind == Appended || hasEarlierCopy && !h.IsOverwriting() {
 		start = h.base.Stat.Size
 	}
 	request := &protocol.SaveRequest{
 		File: file, OnlyRetains: true, Size: h.size - start, Writes: h.listExtents(start, h.size),
-		ModifyTime: h.modifyTime, BaseSnapshot: &model.Snapshot{Stat: h.base.Stat},
+		Append: h.kind == Appended, ModifyTime: h.modifyTime, BaseSnapshot: &model.Snapshot{Stat: h.Describe(newest)},
 	}
 	for index := range request.Writes {
 		request.Writes[index].Offset -= start
@@ -154,6 +156,9 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	h.unread.before, h.unread.strictness, h.unread.isOverwritten = nil, anyOverwrite, false
 	if h.copy != nil || len(h.unread.ranges) > 0 {
 		h.origin = originOpen
+	}
+	if request.Locked && request.Size > 0 { // A lock holder expects the records of others, but still no object write.
+		h.origin = min(h.origin, originCreation)
 	}
 	h.expectsEmpty = h.origin == originTruncation && request.BaseSize == 0 && request.Size == 0
 	h.ownAppend = byteRange{}

@@ -1,6 +1,7 @@
 package handle
 
 import (
+	"cmp"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -77,10 +78,10 @@ func (h *Handle) recordUnreadBytes(next *draft, cause Cause) {
 		return
 	}
 	before := unread.before
-	if before == nil {
+	if len(unread.ranges) == 0 {
 		before = h.clone()
 	}
-	strictness, isUnexpected := h.classifyAdvance(before, next, cause)
+	strictness, isUnexpected := h.classifyAdvance(cmp.Or(before, &h.draft), next, cause)
 	switch {
 	case cause.isOwn() && h.isTruncatedAway:
 		before, *unread = h.clone(), unreadBytes{isSuperseded: true}

@@ -151,6 +151,7 @@ func (h *openHandle) recordOpen(opener ActorID) {
 func (h *openHandle) recordInheritedRead(reader ActorID) {
 	if reader != h.opener && reader != 0 && reader != h.reading.reader && h.reading.recorded.Inode != 0 {
 		seen := h.describeRead(reader)
+		seen.IsSuspected = true
 		if !h.session.getLastRead(reader, seen.Name.Location, seen.Newest).Exists {
 			h.session.recordRead(seen)
 		}
@@ -172,9 +173,17 @@ func (s *Session) recordInheritedReads(replacer ActorID, file *inode) {
 }
 
 // getLastRead describes what id has seen of location, whose file has stat or is unknown. It releases the mutex.
-func (s *Session) getLastRead(id ActorID, location model.Location, stat *model.Stat) (read protocol.LastRead) {
-	s.runUnlocked(func() { read = s.reads.GetLastRead(reads.Actor(id), new(s.describeName(location)), stat) })
-	if stat != nil && s.inodes[stat.Inode].hasHolder(id) {
+func (s *Session) getLastRead(id ActorID, location model.Location, stat *model.Stat) protocol.LastRead {
+	return s.queryReads(s.reads.GetLastRead, id, location, stat)
+}
+
+func (s *Session) queryReads(
+	query func(reads.Actor, *reads.Name, *model.Stat) protocol.LastRead,
+	id ActorID, location model.Location, stat *model.Stat,
+) (read protocol.LastRead) {
+	s.runUnlocked(func() { read = query(reads.Actor(id), new(s.describeName(location)), stat) })
+	// A lock does not count after a read of an earlier revision: id can have copied that, and taken the lock later.
+	if stat != nil && (!read.Exists || read.Known.Revision >= stat.Revision) && s.inodes[stat.Inode].hasHolder(id) {
 		read.LockedInode = stat.Inode
 	}
 	return read
@@ -188,23 +197,22 @@ type changeTarget struct {
 	lastRead protocol.LastRead
 }
 
-// describeTarget releases the mutex. With isRemoval, a read of a hard link that has left the name does not count.
-func (s *Session) describeTarget(caller Caller, location model.Location, isRemoval bool) *changeTarget {
+// describeTarget precedes a create, a rename or a link to location. It releases the mutex.
+func (s *Session) describeTarget(caller Caller, location model.Location) *changeTarget {
 	found, _ := s.lookups.find(location)
-	stat := found.stat
-	if stat != nil && isRemoval {
-		stat = new(*stat)
-		stat.FormerInode = 0
+	if found.stat != nil {
+		s.recordInheritedReads(caller.Actor, s.inodes[found.stat.Inode])
 	}
-	if stat != nil {
-		s.recordInheritedReads(caller.Actor, s.inodes[stat.Inode])
+	return &changeTarget{location, found.stat, s.getLastRead(caller.Actor, location, found.stat)}
+}
+
+// getLastReadForUnlink is getLastRead that also says whether id can have read the file before the Session began.
+func (s *Session) getLastReadForUnlink(id ActorID, location model.Location, stat *model.Stat) protocol.LastRead {
+	read := s.queryReads(s.reads.GetLastReadForUnlink, id, location, stat)
+	if !read.Exists && !read.MayBeForgotten && stat != nil && stat.ImportRevision > 0 {
+		s.runUnlocked(func() { read.MayBeForgotten = s.frontEnd.PrecedesSession(id) })
 	}
-	target := &changeTarget{location, stat, s.getLastRead(caller.Actor, location, stat)}
-	read := &target.lastRead
-	if isRemoval && !read.Exists && !read.MayBeForgotten && stat != nil && stat.ImportRevision > 0 {
-		s.runUnlocked(func() { read.MayBeForgotten = s.frontEnd.PrecedesSession(caller.Actor) })
-	}
-	return target
+	return read
 }
 
 // recordReplacement follows a request that has put the file of reply at target. If the caller had not read the import

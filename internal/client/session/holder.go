@@ -204,7 +204,7 @@ func (i *inode) findHolder(isSelected func(*holder) bool) *holder {
 }
 
 func (i *inode) hasHolder(id ActorID) bool {
-	return i.findHolder(func(held *holder) bool { return held.claim.Locker == id || held.claim.Opener == id }) != nil
+	return i.findHolder(func(held *holder) bool { return held.locker == id }) != nil
 }
 
 func (i *inode) countHolders() (count int) {

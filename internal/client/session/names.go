@@ -158,7 +158,7 @@ func (s *Session) awaitNames(ctx context.Context, kind model.Kind, locations ...
 func (s *Session) CreateEntry(caller Caller, request *protocol.CreateRequest) (model.Stat, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	ctx, target := s.remote.NewCallContext(), s.describeTarget(caller, request.Location, false)
+	ctx, target := s.remote.NewCallContext(), s.describeTarget(caller, request.Location)
 	request.User, request.LastRead = caller.User, target.lastRead
 	reply, err := mutateAs(ctx, s, caller.Actor, mountrpc.Create, request, &request.ID)
 	if err != nil {
@@ -184,7 +184,7 @@ func (s *Session) linkFile(ctx context.Context, caller Caller, request *protocol
 	}
 	source, _ := s.lookups.find(request.File.Location)
 	s.transferStaleRead(caller, request.File.Location, source.stat)
-	request.User, request.LastRead = caller.User, s.describeTarget(caller, request.Location, false).lastRead
+	request.User, request.LastRead = caller.User, s.describeTarget(caller, request.Location).lastRead
 	reply, err := mutateAs(ctx, s, caller.Actor, mountrpc.Link, request, &request.ID)
 	if status.Is(err, status.WouldBlock) {
 		err = ErrNeverSaved
@@ -210,8 +210,9 @@ func (s *Session) removeEntry(ctx context.Context, caller Caller, request *proto
 	if request.IsDirectory {
 		err = s.checkRemovedDirectory(ctx, request.Location)
 	} else {
-		_, err = s.prepareTarget(ctx, caller, request.Location)
-		request.LastRead = s.describeTarget(caller, request.Location, true).lastRead
+		var stat *model.Stat
+		stat, err = s.prepareTarget(ctx, caller, request.Location)
+		request.LastRead = s.getLastReadForUnlink(caller.Actor, request.Location, stat)
 	}
 	if err != nil {
 		return 0, err
@@ -274,7 +275,7 @@ func (s *Session) renameEntry(ctx context.Context, caller Caller, request *proto
 	if err != nil {
 		return 0, err
 	}
-	target := s.describeTarget(caller, request.Target, false)
+	target := s.describeTarget(caller, request.Target)
 	request.User, request.LastRead = caller.User, target.lastRead
 	request.EarlierImport = s.remote.FindEarlierImport(request.Source, request.Target)
 	reply, err := mutateAs(ctx, s, caller.Actor, mountrpc.Rename, request, &request.ID)

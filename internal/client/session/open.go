@@ -192,7 +192,7 @@ func (s *Session) CreateFile(
 		Location: location, Kind: model.KindFile, Attributes: attributes, User: caller.User,
 		Exclusive: true, Resumable: !options.Exclusive,
 	}
-	target := s.describeTarget(caller, location, false)
+	target := s.describeTarget(caller, location)
 	request.LastRead = target.lastRead
 	for {
 		start, err := s.beginOpen(ctx, caller, location, &OpenOptions{Write: true})

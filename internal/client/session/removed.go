@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // The gateways keep no revision of a file without a name. Its handles advance to the newest revision that the host
@@ -67,6 +68,9 @@ func (s *Session) prepareRemoval(ctx context.Context, remover ActorID, file *ino
 		return
 	}
 	file.removal.remover = remover
+	for _, writer := range file.writers {
+		writer.authors.mayBeMissed = writer.HasWrites() && writer.authors.hadOtherOpen
+	}
 	if last := file.findLastRevision(); last == nil || last.Stat.Revision < file.newest.Revision {
 		// After an error, the handles keep what they have.
 		reply, _ := s.fetchFile(ctx, file, protocol.GetFileRequest{Content: true})
@@ -110,11 +114,11 @@ func (h *openHandle) fetchRemovedTail(ctx context.Context) error {
 	return nil
 }
 
-// needsRetention reports whether an actor other than the remover has written to h, which isLocal. It cannot know that
-// nobody will find its bytes.
+// needsRetention reports whether h, which isLocal, has writes whose end with the last close nobody is known to expect.
+// Only the remover does, unless it can have copied the file without them.
 func (h *openHandle) needsRetention() bool {
-	remover := []ActorID{h.inode.removal.remover}
-	return h.HasWrites() && !h.session.config.SharesOpens && !slices.Equal(h.listAuthors(), remover)
+	isRemovers := slices.Equal(h.listAuthors(), []ActorID{h.inode.removal.remover}) && !h.authors.mayBeMissed
+	return h.HasWrites() && !isRemovers
 }
 
 // needsSave reports whether h has changes that anyone else could read, or has raced with.
@@ -163,11 +167,11 @@ func (h *openHandle) saveLocally(ctx context.Context, options *saveOptions) erro
 // maxLocalInlineBytes is the memory up to which the saves of a removed file need no upload.
 const maxLocalInlineBytes = chunkref.MaxSize / 2
 
-// retainWrites makes the content of h, which is Saving, a retained copy. Of a pure extension that has only the new
-// bytes, because the remover has dealt with the others.
+// retainWrites makes the content of h, which is Saving, a retained copy. If the save is repeated after a timeout, there
+// can be two.
 func (h *openHandle) retainWrites(ctx context.Context) error {
 	s := h.session
-	request := h.NewRetentionRequest(h.inode.Ref)
+	request := h.NewRetentionRequest(h.inode.Ref, &h.inode.newest, h.saving.hasRetainedCopy)
 	request.User = h.user
 	if request.Writes.CountInlineBytes() > model.MaxInlineBytes {
 		ref, err := h.moveInlineBytes(ctx, request.Writes)
@@ -176,7 +180,19 @@ func (h *openHandle) retainWrites(ctx context.Context) error {
 		}
 		defer s.remote.RecordChunk(*ref)
 	}
-	_, err := mutateAs(ctx, s, h.listAuthors()[0], mountrpc.Save, request, &request.ID)
+	writer := h.listAuthors()[0]
+	_, err := mutateAs(ctx, s, writer, mountrpc.Save, request, &request.ID)
+	if status.Is(err, status.Stale) || status.Is(err, status.PermissionDenied) {
+		// The directory is gone, or has left the host's prefix. It no longer protects the content.
+		var root model.Stat
+		s.runUnlocked(func() { _, root, err = s.remote.ResolveRoot(ctx, true) })
+		request.File.Location.Directory, request.LacksDirectory = root.Inode, true
+		request.BaseSnapshot.Stat.Attributes.Mode = 0o600
+		if err == nil {
+			_, err = mutateAs(ctx, s, writer, mountrpc.Save, request, &request.ID)
+		}
+	}
+	h.saving.hasRetainedCopy = h.saving.hasRetainedCopy || err == nil
 	return err
 }
 

@@ -64,6 +64,7 @@ type saveState struct {
 	postponedRelatives []ActorID
 	// hasDraft and hasProvisional say what a gateway has from a save in stageMode or provisionalMode.
 	hasDraft, hasProvisional bool
+	hasRetainedCopy          bool
 	// needsExport means, under strict consistency, that a save is not known to be in the bucket.
 	needsExport  bool
 	closeFailure closeFailure

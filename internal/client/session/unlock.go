@@ -85,8 +85,10 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 // mayHaveUnsavedChanges reports whether a save of h has anything to do or to report.
 func (h *openHandle) mayHaveUnsavedChanges() bool {
 	return h.hasChanges() || h.saving.needsExport || h.IsMerged() || h.saving.postponedRelatives != nil ||
-		h.Failure() != nil && h.authors.firstSequence != 0
+		h.hasLostChanges()
 }
+
+func (h *openHandle) hasLostChanges() bool { return h.Failure() != nil && h.authors.firstSequence != 0 }
 
 // saveDrafts fails at once if an outcome is unknown, and otherwise tries each. If the last has applied unlock, which
 // may be nil, it sets isUnlocked in r.save.
@@ -119,6 +121,9 @@ func (f *File) unlock(ctx context.Context, caller Caller, lock model.Lock, isClo
 	s, h, file := f.session, f.handle, f.handle.inode
 	held := file.holders[holderKey{lock.Owner, lock.Flock}]
 	if held == nil || len(held.listWeakened(lock)) == 0 { // A request in progress takes effect after this one.
+		if h.hasLostChanges() && !h.wasInformed(caller) {
+			return h.Failure()
+		}
 		return h.getFencing()
 	}
 	held.useCount++

@@ -50,6 +50,8 @@ type authors struct {
 	lockedTasks []TaskID
 	// hadOtherOpen means that the host has had another open of the file since the first change.
 	hadOtherOpen bool
+	// mayBeMissed means that it had when the file was removed.
+	mayBeMissed bool
 	// informedTask has been told that the changes could not be saved, or is 0.
 	informedTask TaskID
 }
