@@ -1,5 +1,7 @@
 # Open bugs of the cluster
 
+K21 and K28 were fixed later: [frozen clock](bugs/frozen-clock.md), [pending work](bugs/pending-work-in-memory.md).
+
 | Case | Symptom | Cause, and what a fix needs | Test |
 |---|---|---|---|
 | K21 | A leader whose clock omits a freeze answers stale reads for up to 0.54 s | Such a leader cannot observe the freeze. A prototype with a quorum round for each read took 92 to 95 µs instead of 0.33 to 0.35 µs in `BenchmarkRead`, on loopback (3 runs each). It was not kept: every lookup would gain a round trip between zones, and a frozen host would still trust its own leases. The caller's clock in each request could limit that round to suspected freezes; that was not built. | `TestKnownBugLeaderWithFrozenClockAnswersStaleRead`, which simulates the clock |

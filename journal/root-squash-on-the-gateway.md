@@ -26,11 +26,20 @@ Each shard now remembers the prefixes of the last 16,384 directories that left t
 - **Cost:** two records for each such removal or rename, and up to a query per shard for a restore. After `recover`, the rename of an ancestor or 16,384 more records, a squashed host restores a user's directory in one of root as root's.
 - **Tests:** `TestSquashedHostGainsNoWritableDirectoryInOneOfRoot`, `TestSquashedHostRestoresItsPrunedDirectoryInOneOfRoot`.
 
-## Open
+## Names in a directory of root
 
-The gateway has no record of open handles. So a modified client can claim that a file or a directory in use was removed, and thereby add a conflict copy, or a
-subdirectory that root owns, to a directory of root (`TestKnownBugSquashedHostAddsNamesToADirectoryOfRoot`). It can also read a file that it may only write or execute.
-Each fix that was considered can refuse the save of an unmodified mount, which is worse:
+The gateway has no record of open handles. So a modified client could claim that a file or a directory in use was removed, and thereby add a conflict copy, or a
+subdirectory that root owns, to a directory of root (guards/05). Retained copies made a refusal safe:
+
+- A conflict copy there needs the shard's record that a file which others could write has left that key. Without it the content becomes a retained copy, and the save fails with `EIO`.
+  A success was rejected, because the mount would take it for its own host's unlink and stop sending that handle's saves.
+- A restored directory there needs the record of a directory that has left its name. Without it the mount sends the save to its root, where the same rule applies.
+- **Cost:** an unmodified squashed mount gets that `EIO` if it saves minutes after such a removal, or after root has closed and removed the file.
+- **Tests:** `TestSquashedHostAddsNoNameToADirectoryOfRoot`, which replaces the test that showed the bug, and `TestSaveOfASquashedHostThatMayAddNoNameIsRetainedAndFails`.
+
+**Open.** A modified client can still add retained copies, restore the empty implicit directories of a prefix until they are pruned, and read a file that it may only write or execute.
+
+Before retained copies, each fix that was considered could lose the save of an unmodified mount:
 
 | Option | Problem |
 |---|---|

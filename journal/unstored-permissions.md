@@ -1,5 +1,7 @@
 # Permissions that only the cluster has
 
+[Permission records](decisions/permission-records.md) have replaced the copies that this entry describes.
+
 Cases operator/05 and tools/10, from the independent tests of the operator's tools. A new cluster showed private files and directories as
 `root` and world-readable. The root directory has no marker, and what a PUT keeps or inherits was only in the entry, or in a version that expires.
 

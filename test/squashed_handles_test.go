@@ -2,6 +2,7 @@ package test
 
 import (
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +18,9 @@ func TestSquashedHostSavesWhatItOpenedBeforeRootTookTheFile(t *testing.T) {
 	edited, raced := host.startWrite("work/edited", os.O_WRONLY, "1"), host.startWrite("work/raced", os.O_WRONLY, "1")
 	log := host.openFile("work/log", os.O_WRONLY|os.O_APPEND)
 	f.hosts[0].runScript("chmod 700 work; chmod 600 work/*; echo -n secret > work/raced; echo -n secret >> work/log")
-	for _, file := range []*fileagent.File{edited, raced, log} {
+	require.NoError(t, raced.WriteAll([]byte("23")))
+	require.ErrorIs(t, raced.Sync(), syscall.EIO, "the edit has lost to another file save")
+	for _, file := range []*fileagent.File{edited, log} {
 		for _, digit := range []string{"2", "3"} {
 			require.NoError(t, file.WriteAll([]byte(digit)))
 			require.NoError(t, file.Sync())

@@ -2,6 +2,7 @@ package test
 
 import (
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +43,17 @@ func TestSquashedRootLinksOnlyFilesThatItCanChange(t *testing.T) {
 	output, err := host.tryScript("LC_ALL=C ln public/private public/third")
 	require.Error(t, err)
 	require.Contains(t, output, "Operation not permitted")
+}
+
+// After root's chmod, the gateway has no record that the host could write the removed file.
+func TestSaveOfASquashedHostThatMayAddNoNameIsRetainedAndFails(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("echo -n base > doc; chmod 666 doc")
+	f.runTool("sync", f.directory)
+	writer := f.addRestrictedHost(pki.Identity{RootSquash: true}).startWrite("doc", os.O_WRONLY, "x")
+	f.hosts[0].runScript("chmod 600 doc; rm doc")
+	require.ErrorIs(t, writer.Sync(), syscall.EIO)
+	f.runTool("drain")
+	require.Empty(t, f.hosts[0].runScript("ls"))
+	require.Equal(t, "xase", f.hosts[0].runScript("cat .duplexfs-versions/doc/*conflict*"))
 }

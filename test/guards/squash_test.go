@@ -1,7 +1,6 @@
 package guards
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/status"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func startSquashedHost(t *testing.T) (owner, squashed *host) {
@@ -102,8 +100,11 @@ func TestSquashedHostGainsNoWritableDirectoryInOneOfRoot(t *testing.T) {
 	former := owner.createEntry(directory.Inode, "former", model.KindDirectory)
 	owner.setMode(former, 0o777)
 	mustCall(owner, mountrpc.Remove, &protocol.RemoveRequest{ID: owner.nextID(), Location: former.Location, IsDirectory: true})
+	protected := owner.createEntry(directory.Inode, "protected", model.KindDirectory)
+	owner.setMode(protected, 0o755)
+	mustCall(owner, mountrpc.Remove, &protocol.RemoveRequest{ID: owner.nextID(), Location: protected.Location, IsDirectory: true})
 	claimed := model.Attributes{UID: 1001, GID: 1001, Mode: 0o777}
-	for name, expected := range map[string]model.Attributes{"former": claimed, "added": {GID: 1001, Mode: 0o755}} {
+	for name, expected := range map[string]model.Attributes{"former": claimed, "protected": {GID: 1001, Mode: 0o755}} {
 		create := h.newCreate(directory.Inode, name, model.KindDirectory)
 		create.Attributes, create.RestoresDirectory = claimed, true
 		require.Equal(t, expected, mustCall(h, mountrpc.Create, create).Snapshot.Stat.Attributes.GetPermissions())
@@ -114,17 +115,22 @@ func TestSquashedHostGainsNoWritableDirectoryInOneOfRoot(t *testing.T) {
 	}
 }
 
-func TestKnownBugSquashedHostAddsNamesToADirectoryOfRoot(t *testing.T) {
+func TestSquashedHostAddsNoNameToADirectoryOfRoot(t *testing.T) {
 	owner, h := startSquashedHost(t)
 	directory, file := owner.createTree("tree")
-	file.Inode += 1000
-	save, create := h.newSaveFrom(file, 1), h.newCreate(directory.Inode, "added", model.KindDirectory)
-	save.BaseSnapshot, create.RestoresDirectory = &model.Snapshot{}, true
-	_, saveErr := callGateway(h, time.Minute, mountrpc.Save, save)
-	_, createErr := callGateway(h, time.Minute, mountrpc.Create, create)
-	var violation error
-	if saveErr == nil || createErr == nil {
-		violation = errors.New("the host added a name to a directory with owner 0 and mode 0755")
+	owner.setMode(file, 0o644)
+	mustCall(owner, mountrpc.Remove, &protocol.RemoveRequest{ID: owner.nextID(), Location: file.Location})
+	unknown := file
+	unknown.Inode += 1000
+	for _, claimed := range []model.FileRef{file, unknown} {
+		save := h.newSaveFrom(claimed, 1)
+		save.BaseSnapshot = &model.Snapshot{}
+		_, err := callGateway(h, time.Minute, mountrpc.Save, save)
+		require.ErrorContains(t, err, "retained copy")
 	}
-	devclustertest.ExpectViolation(t, "guards/05", violation)
+	create := h.newCreate(directory.Inode, "added", model.KindDirectory)
+	create.RestoresDirectory = true
+	assertRefused(h, status.PermissionDenied, mountrpc.Create, create)
+	listing := mustCall(owner, mountrpc.ReadDirectory, &protocol.ReadDirectoryRequest{Directory: directory.Inode})
+	require.Empty(t, listing.Entries)
 }

@@ -91,6 +91,14 @@ func (s *Server) authorizeNames(ctx context.Context, command command) error {
 			return err
 		}
 		return s.authorizeEntryChange(ctx, origin, location.Directory, new(model.User))
+	case *namespace.SaveCommand:
+		if origin.IsSquashed && command.Request.BaseSnapshot != nil { // Only such a save can make a conflict copy.
+			_, err := s.authorizeDirectory(ctx, origin, location.Directory, model.AccessWrite|model.AccessSearch)
+			origin.IsDirectoryProtected = status.Is(err, status.PermissionDenied)
+			if !origin.IsDirectoryProtected {
+				return err
+			}
+		}
 	case *namespace.LinkCommand:
 		return s.authorizeEntryChange(ctx, origin, location.Directory, new(model.User))
 	case *namespace.RemoveCommand:
@@ -103,7 +111,7 @@ func (s *Server) authorizeNames(ctx context.Context, command command) error {
 }
 
 // restrictRestoredDirectory keeps a squashed host from gaining a writable directory, with prefix and attributes, in one of root.
-// Unless such a directory has had that prefix, it becomes root's. It is never refused, since a save can depend on it.
+// Unless such a directory has had that prefix, it becomes root's.
 func (c *call) restrictRestoredDirectory(ctx context.Context, prefix string, attributes *model.Attributes) error {
 	origin := makeOrigin(c.identity)
 	if !origin.IsSquashed || !attributes.PermitsNonRoot(model.AccessWrite) || prefix == origin.Prefix {
@@ -132,7 +140,29 @@ func (c *call) restrictRestoredEntry(ctx context.Context, request *protocol.Crea
 	} else if err != nil {
 		return err
 	}
-	return c.restrictRestoredDirectory(ctx, parentPrefix+keymap.DecodeName(request.Location.Name)+"/", &request.Attributes)
+	prefix := parentPrefix + keymap.DecodeName(request.Location.Name) + "/"
+	err = c.authorizeRestoredName(ctx, parentPrefix, prefix)
+	if err != nil {
+		return err
+	}
+	return c.restrictRestoredDirectory(ctx, prefix, &request.Attributes)
+}
+
+// authorizeRestoredName refuses a squashed host the directory with prefix in one of root, unless a shard remembers a
+// directory that has left that name. The mount then sends the save that needed it to its root.
+func (c *call) authorizeRestoredName(ctx context.Context, parentPrefix, prefix string) error {
+	origin := makeOrigin(c.identity)
+	parent, err := c.authorizePath(ctx, &origin, parentPrefix, 0)
+	if err != nil || prefix == origin.Prefix || parent.Attributes.PermitsNonRoot(model.AccessWrite|model.AccessSearch) {
+		return err
+	}
+	for _, hash := range []uint64{namespace.HashWritableDirectory(prefix), namespace.HashRemovedDirectory(prefix)} {
+		err = c.findRetiredObject(ctx, c.term.leader.Shard, &namespace.RetiredObjectQuery{Hash: hash})
+		if !status.Is(err, status.NotFound) {
+			return err
+		}
+	}
+	return origin.NewSquashError()
 }
 
 // authorizeEntryChange covers a new or removed name in directory. In a sticky directory of root, it keeps requiredOwner from permitting root's files.

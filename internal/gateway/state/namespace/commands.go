@@ -31,6 +31,8 @@ type Origin struct {
 	HasAwaitedExport bool
 	// IsSquashed means that the host's certificate denies it the rights of root.
 	IsSquashed bool
+	// IsDirectoryProtected means that a squashed host may add no name to the directory of a save with a BaseSnapshot.
+	IsDirectoryProtected bool
 }
 
 // CreateCommand is the request of Create.

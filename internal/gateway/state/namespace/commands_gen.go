@@ -731,8 +731,8 @@ func (z *LockList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Host)
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendUint32(o, z.Attempt)
@@ -753,6 +753,7 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.HasAwaitedExport)
 	o = msgp.AppendBool(o, z.IsSquashed)
+	o = msgp.AppendBool(o, z.IsDirectoryProtected)
 	return
 }
 
@@ -840,6 +841,14 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDirectoryProtected, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDirectoryProtected")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -860,7 +869,7 @@ func (z *Origin) Msgsize() (s int) {
 	} else {
 		s += z.Order.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

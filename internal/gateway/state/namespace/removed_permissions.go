@@ -17,6 +17,8 @@ import (
 type LastPermissions struct {
 	Attributes     model.Attributes
 	ImportRevision model.Revision
+	// KeyHash is that of the key that the file had, if another user than root could write the file, and otherwise 0.
+	KeyHash uint64
 }
 
 // makeLastPermissionsKey returns a key among the forwarding records, with which it is reclaimed.
@@ -25,13 +27,15 @@ func makeLastPermissionsKey(generation uint64, inode model.InodeID) []byte {
 }
 
 func (e *Entry) getLastPermissions() *LastPermissions {
-	return &LastPermissions{e.Stat.Attributes.GetPermissions(), e.Stat.ImportRevision}
+	return &LastPermissions{Attributes: e.Stat.Attributes.GetPermissions(), ImportRevision: e.Stat.ImportRevision}
 }
 
 // recordLastPermissions runs when e leaves its name.
 func (e *Entry) recordLastPermissions(txn *statemachine.Txn) {
 	if e.Stat.Kind == model.KindFile && e.location.Name != "" && (!e.NeedsMetadata || e.Sync.KeepsPermissions) && txn.ClusterVersion >= 3 {
-		kv.SetRecord(txn, makeLastPermissionsKey(GetGeneration(txn), e.Stat.Inode), e.getLastPermissions())
+		last := e.getLastPermissions()
+		last.KeyHash = e.hashWritableKey(txn)
+		kv.SetRecord(txn, makeLastPermissionsKey(GetGeneration(txn), e.Stat.Inode), last)
 	}
 }
 
@@ -41,7 +45,9 @@ func findLastPermissions(txn *statemachine.Txn, file model.FileRef, winner *Entr
 		return winner.getLastPermissions()
 	}
 	if hidden := getEntryRecord(txn, file.Location); hidden != nil && hidden.Stat.Inode == file.Inode {
-		return hidden.getLastPermissions()
+		last := hidden.getLastPermissions()
+		last.KeyHash = hidden.hashWritableKey(txn)
+		return last
 	}
 	current := GetGeneration(txn)
 	for _, generation := range []uint64{current, current - 1} {

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *LastPermissions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Attributes.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attributes")
@@ -21,6 +21,7 @@ func (z *LastPermissions) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ImportRevision")
 		return
 	}
+	o = msgp.AppendUint64(o, z.KeyHash)
 	return
 }
 
@@ -49,6 +50,14 @@ func (z *LastPermissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeyHash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -63,6 +72,6 @@ func (z *LastPermissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LastPermissions) Msgsize() (s int) {
-	s = 1 + z.Attributes.Msgsize() + z.ImportRevision.Msgsize()
+	s = 1 + z.Attributes.Msgsize() + z.ImportRevision.Msgsize() + msgp.Uint64Size
 	return
 }

@@ -70,6 +70,12 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 		}
 	}
 	entry := file.entry
+	if entry == nil && outcome == protocol.OutcomeConflict && !request.Provisional && !request.Abandon {
+		refusal, err := retainUnprovenCopy(txn, command)
+		if refusal != nil || err != nil {
+			return refusal, err
+		}
+	}
 	mayLoseToFileSave := entry != nil && !request.Unfinished && !entry.Stat.HasImportedBytesAfter(request.Base)
 	if outcome == protocol.OutcomeApplied || outcome == protocol.OutcomeMerged {
 		if txn.ClusterVersion < 4 {

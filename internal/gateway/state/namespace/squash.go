@@ -1,9 +1,12 @@
 package namespace
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -76,17 +79,69 @@ func checkSquashedChange(command *SetAttributesCommand, entry *Entry) error {
 	return nil
 }
 
+// hashWritableKey returns the LastPermissions.KeyHash of e.
+func (e *Entry) hashWritableKey(reader kv.Reader) uint64 {
+	if !e.Stat.Attributes.PermitsNonRoot(model.AccessWrite) {
+		return 0
+	}
+	parent, err := LoadDirectory(reader, e.location.Directory)
+	if err != nil {
+		return 0
+	}
+	return xxhash.Sum64String(parent.GetKey(e.location.Name, model.KindFile))
+}
+
+// retainUnprovenCopy handles a save to a missing file whose conflict copy would add a name to a directory of root. Unless
+// the shard remembers that a writable file has left that name, the content becomes a retained copy and the save fails,
+// so that the handle does not continue. It returns nil if the save may have its conflict copy.
+func retainUnprovenCopy(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
+	request := &command.Request
+	if !command.Origin.IsDirectoryProtected {
+		return nil, nil
+	}
+	directory, err := openDirectory(txn, &command.Origin, request.File.Location.Directory)
+	if err != nil {
+		return nil, err
+	}
+	key := directory.GetKey(request.File.Location.Name, model.KindFile)
+	last := findLastPermissions(txn, request.File, nil)
+	if last != nil && last.KeyHash == xxhash.Sum64String(key) {
+		return nil, nil
+	}
+	err = includeBase(txn, request)
+	if err == nil {
+		_, err = retainRemovedSave(txn, command)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return newFailure(status.Errorf(status.Internal,
+		"file %q is gone and only root may add a name to its directory, so the save is a retained copy", key)), nil
+}
+
+// HashRemovedDirectory returns the RetiredObjectQuery.Hash that shows that a directory of root has had prefix.
+func HashRemovedDirectory(prefix string) uint64 {
+	return HashObject(&model.ObjectRef{Key: prefix + "\x00"})
+}
+
 // HashWritableDirectory returns the RetiredObjectQuery.Hash that shows that a directory with prefix was writable for other users than root.
 func HashWritableDirectory(prefix string) uint64 { return HashObject(&model.ObjectRef{Key: prefix}) }
 
 // recordWritableDirectory runs when e leaves its name. A squashed host that still uses it can then restore it.
 func (e *Entry) recordWritableDirectory(txn *statemachine.Txn) {
-	if !e.IsDirectory() || !e.Stat.Attributes.PermitsNonRoot(model.AccessWrite) || txn.ClusterVersion < 3 {
+	hashPrefix, firstVersion := HashWritableDirectory, 3
+	if !e.Stat.Attributes.PermitsNonRoot(model.AccessWrite) {
+		hashPrefix, firstVersion = HashRemovedDirectory, 4
+	}
+	if !e.IsDirectory() || int(txn.ClusterVersion) < firstVersion {
 		return
 	}
-	if parent, err := LoadDirectory(txn, e.location.Directory); err == nil {
-		if key := makeRetiredObjectKey(HashWritableDirectory(parent.GetKey(e.location.Name, model.KindDirectory)), ""); txn.Get(key) == nil {
-			addRetiredObject(txn, []byte{tableRetiredObjectIndex, 'd'}, key, e.Stat.Inode)
-		}
+	parent, err := LoadDirectory(txn, e.location.Directory)
+	if err != nil {
+		return
+	}
+	key := makeRetiredObjectKey(hashPrefix(parent.GetKey(e.location.Name, model.KindDirectory)), "")
+	if txn.Get(key) == nil {
+		addRetiredObject(txn, []byte{tableRetiredObjectIndex, 'd'}, key, e.Stat.Inode)
 	}
 }
