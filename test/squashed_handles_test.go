@@ -18,15 +18,15 @@ func TestSquashedHostSavesWhatItOpenedBeforeRootTookTheFile(t *testing.T) {
 	edited, raced := host.startWrite("work/edited", os.O_WRONLY, "1"), host.startWrite("work/raced", os.O_WRONLY, "1")
 	log := host.openFile("work/log", os.O_WRONLY|os.O_APPEND)
 	f.hosts[0].runScript("chmod 700 work; chmod 600 work/*; echo -n secret > work/raced; echo -n secret >> work/log")
-	require.NoError(t, raced.WriteAll([]byte("23")))
-	require.ErrorIs(t, raced.Sync(), syscall.EIO, "the edit has lost to another file save")
-	for _, file := range []*fileagent.File{edited, log} {
-		for _, digit := range []string{"2", "3"} {
-			require.NoError(t, file.WriteAll([]byte(digit)))
-			require.NoError(t, file.Sync())
-		}
-		require.NoError(t, file.Close())
+	for _, file := range []*fileagent.File{raced, log} {
+		require.NoError(t, file.WriteAll([]byte("23")))
+		require.ErrorIs(t, file.Sync(), syscall.EIO, "the edit has lost to another file save")
 	}
+	for _, digit := range []string{"2", "3"} {
+		require.NoError(t, edited.WriteAll([]byte(digit)))
+		require.NoError(t, edited.Sync())
+	}
+	require.NoError(t, edited.Close())
 	require.Equal(t, "123e secret 123e basesecret base23",
 		f.hosts[0].runScript("cd work; echo $(cat edited) $(cat raced) $(cat raced.conflict-*) $(cat log) $(cat log.conflict-*)"))
 }

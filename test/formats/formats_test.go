@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -63,9 +64,8 @@ func writeTree(t *testing.T, path string) {
 		require.NoError(t, err)
 		handles = append(handles, handle)
 	}
-	for _, handle := range handles {
-		require.NoError(t, handle.Close())
-	}
+	require.NoError(t, handles[0].Close())
+	require.ErrorIs(t, handles[1].Close(), syscall.EIO, "the edit has lost to another file save")
 	require.NoError(t, os.Rename(staging, path))
 }
 
