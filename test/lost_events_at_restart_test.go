@@ -36,7 +36,9 @@ func TestGatewayChecksUsedNamesBeforeItStops(t *testing.T) {
 
 func TestCheckOfALostEventSurvivesTheCrashOfItsGateway(t *testing.T) {
 	f := startClusterWithQueuedCheck(t)
-	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc"})
+	f.applyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc",
+	})
 	f.restartFirstGateway()
 	f.waitForHeldRequests(true) // No host has looked the name up again.
 	f.setStoreFaults(control.Faults{})
@@ -49,7 +51,9 @@ func TestCheckOfALostEventSurvivesTheCrashOfItsHostAndItsGateway(t *testing.T) {
 		return checkMetric(f.cluster.Info.Gateways[0].DebugAddress, "duplexfs_unstored_name_checks", 0)
 	})
 	f.cluster.Hosts[0].Kill()
-	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc"})
+	f.applyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc",
+	})
 	f.restartFirstGateway()
 	f.waitForHeldRequests(true) // No host is running.
 	f.setStoreFaults(control.Faults{})

@@ -29,7 +29,9 @@ func (f *fixture) waitForPermissionRecords(expectedCount int) {
 }
 
 func (f *fixture) holdPermissionRecords() {
-	f.applyToGateways(control.Rule{Action: control.Hold, Operations: writeOperations, KeyPrefix: permissionRecordPrefix})
+	f.applyToGateways(control.Rule{
+		Action: control.Hold, Operations: writeOperations, KeyPrefix: permissionRecordPrefix,
+	})
 }
 
 func TestKeptPermissionsSurviveTheLossOfTheClusterDirectlyAfterTheImport(t *testing.T) {
@@ -58,7 +60,9 @@ func TestWiderMarkerWaitsForThePermissionsOfItsEntriesAcrossACrash(t *testing.T)
 	f.hosts[0].runScript("mkdir -m 700 inbox")
 	f.importObject("inbox/doc", "body")
 	f.runTool("sync", f.directory)
-	f.applyToGateways(control.Rule{Action: control.Deny, Operations: writeOperations, KeyPrefix: permissionRecordPrefix})
+	f.applyToGateways(control.Rule{
+		Action: control.Deny, Operations: writeOperations, KeyPrefix: permissionRecordPrefix,
+	})
 	f.hosts[0].runScript("chmod 777 inbox")
 	f.restartFirstGateway()
 	f.waitForClusterStatus(func(report *admin.Status) bool {

@@ -16,7 +16,9 @@ func TestExportThatEndsDuringARenameBetweenShardsKeepsTheOldKey(t *testing.T) {
 	directories := f.createLedDirectories()
 	oldKey, newKey := directories[0]+"/doc", directories[1]+"/doc"
 	holdWrites := func(keyPrefix string) {
-		f.applyToGateways(control.Rule{Action: control.Hold, Operations: writeOperations, KeyPrefix: f.bucket.Prefix + keyPrefix})
+		f.applyToGateways(control.Rule{
+			Action: control.Hold, Operations: writeOperations, KeyPrefix: f.bucket.Prefix + keyPrefix,
+		})
 	}
 	f.runTool("sync", f.directory)
 	holdWrites("")
@@ -37,9 +39,8 @@ func TestExportThatEndsDuringARenameBetweenShardsKeepsTheOldKey(t *testing.T) {
 	f.hosts[0].writeFile(otherKey, "file")
 	f.waitForObject(otherKey, "file")
 	require.NoError(t, f.hosts[0].Unlink(otherKey))
-	f.waitUntil(func() error {
-		return f.compareBucket(tree{oldKey: "file", directories[0] + "/": "", directories[1] + "/": "", directories[2] + "/": ""})
-	})
+	expected := tree{oldKey: "file", directories[0] + "/": "", directories[1] + "/": "", directories[2] + "/": ""}
+	f.waitUntil(func() error { return f.compareBucket(expected) })
 	f.setStoreFaults(control.Faults{})
 	f.waitForTree(tree{newKey: "file", directories[0] + "/": "", directories[1] + "/": "", directories[2] + "/": ""})
 }

@@ -30,9 +30,8 @@ func (rt *Runtime) ConfirmLeases() {
 			p.needsPromptReply = p.needsReplies && p.openFrame()
 		}
 	})
-	for delay := confirmationPollInterval; !isConfirmed() && clock.Now() < expiry; delay = min(2*delay, leasePollInterval) {
-		if clock.Sleep(rt.ctx, delay) != nil {
-			return
-		}
+	delay := confirmationPollInterval
+	for !isConfirmed() && clock.Now() < expiry && clock.Sleep(rt.ctx, delay) == nil {
+		delay = min(2*delay, leasePollInterval)
 	}
 }

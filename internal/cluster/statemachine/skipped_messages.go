@@ -38,7 +38,8 @@ func retrySkipped(txn *Txn, _ *wire.Empty) (*wire.Empty, error) {
 			continue
 		}
 		source := binary.BigEndian.Uint64(key[1:])
-		txn.Defects = append(txn.Defects, fmt.Errorf("message %d from shard %d failed again: %w", envelope.Sequence, source, err))
+		defect := fmt.Errorf("message %d from shard %d failed again: %w", envelope.Sequence, source, err)
+		txn.Defects = append(txn.Defects, defect)
 	}
 	return nil, nil
 }

@@ -186,7 +186,7 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 	}
 	s.Condition = map[string]string{"yes": "degraded", "partly": "partial outage", "no": "outage"}[serving.Value]
 	s.addAction(s.unrecoveredCount > 0, "Unless duplexfs recover is running, run it again.")
-	s.addAction(hasSkippedMessages, "Report the stack in the gateway's log. The upgrade with the fix applies the message.")
+	s.addAction(hasSkippedMessages, "Report the stack in the gateway's log. Its fix will apply the message.")
 	hasAbsentNode := false
 	for _, node := range s.Nodes {
 		s.addAction(node.Health == "incompatible", "Install the same release on gateway %d as on the others.", node.ID)

@@ -276,7 +276,9 @@ func (s *Server) replaceVersion(ctx context.Context, key string, source *namespa
 		return nil, err
 	}
 	upload.Condition.ETag = current.ETag
-	stored, err := retryKeyRequest(ctx, s, key, func() (model.ObjectRef, error) { return s.Content.Upload(ctx, upload) })
+	stored, err := retryKeyRequest(ctx, s, key, func() (model.ObjectRef, error) {
+		return s.Content.Upload(ctx, upload)
+	})
 	if status.Is(err, status.Stale) && !bucket.IsWriteConflict(err) { // The callers repeat a stale write.
 		if next, headErr := s.headRecoveredKey(ctx, key); headErr == nil && bucket.IsSameVersion(&next.ObjectRef, &current.ObjectRef) {
 			err = status.Errorf(status.Unsupported, "the store refuses a condition that the key meets: %v", err)

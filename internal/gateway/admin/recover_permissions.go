@@ -233,7 +233,7 @@ func (s *Server) hasLaterPermissions(ctx context.Context, key string, source *mo
 	return false, nil
 }
 
-// addPermissions stores those of permissions that the object at key lacks: in a record, or for a directory in its marker.
+// addPermissions stores those of permissions that the object at key lacks: in a record, or in a marker.
 func (s *Server) addPermissions(ctx context.Context, key string, permissions model.Attributes) error {
 	for {
 		current, err := s.headRecoveredKey(ctx, key)

@@ -60,7 +60,8 @@ func (s *Service) checkPermissions(ctx context.Context, id model.InodeID, isLoca
 
 // checkChangedDirectories belongs to the node and not to a term, so that a transfer of leadership drops no check.
 func (s *Service) checkChangedDirectories(ctx context.Context) {
-	for delay := permissionCheckDelay; s.changedDirectories.pending.wait(ctx) == nil && clock.Sleep(ctx, delay) == nil; {
+	delay := permissionCheckDelay
+	for s.changedDirectories.pending.wait(ctx) == nil && clock.Sleep(ctx, delay) == nil {
 		delay = permissionCheckDelay
 		for id := range s.changedDirectories.takeDirectories() {
 			if s.checkPermissions(ctx, id, true) != nil {

@@ -56,7 +56,8 @@ func (s *Service) finishRenameCheck(ctx context.Context, check *bucketsync.Renam
 			return err
 		}
 	}
-	_, err := bucketsync.DeleteRenameCheck.Call(ctx, s.node, check.Directory.Home(), &bucketsync.RenameCheck{ID: check.ID})
+	request := &bucketsync.RenameCheck{ID: check.ID}
+	_, err := bucketsync.DeleteRenameCheck.Call(ctx, s.node, check.Directory.Home(), request)
 	return err
 }
 

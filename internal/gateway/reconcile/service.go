@@ -144,7 +144,8 @@ func (s *Service) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for _, run := range []func(context.Context){
-		s.workers.stopAfter, s.health.Run, s.checkUsedNames, s.storeUsedNames, s.checkChangedDirectories, s.publishMetrics,
+		s.workers.stopAfter, s.health.Run, s.checkUsedNames, s.storeUsedNames, s.checkChangedDirectories,
+		s.publishMetrics,
 	} {
 		group.Go(func() { run(ctx) })
 	}

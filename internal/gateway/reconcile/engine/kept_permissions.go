@@ -18,7 +18,7 @@ import (
 
 // PermissionStore is implemented by bucket.Client.
 type PermissionStore interface {
-	PutPermissionRecord(ctx context.Context, object *model.ObjectRef, kind model.Kind, permissions model.Attributes) error
+	PutPermissionRecord(context.Context, *model.ObjectRef, model.Kind, model.Attributes) error
 }
 
 // getStoredPermissions returns the StoredPermissions of request, which has only the attributes of object and of its

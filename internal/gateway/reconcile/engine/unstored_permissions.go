@@ -13,8 +13,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// The permissions that an object write has kept or inherited are not in its object. A record stores those of a file, and
-// a marker those of a directory. See journal/decisions/permission-records.md.
+// The permissions that an object write has kept or inherited are not in its object. A record stores those of a file,
+// and a marker those of a directory. See journal/decisions/permission-records.md.
 
 const (
 	permissionPageLength  = 1000
@@ -191,6 +191,7 @@ func (c *PermissionCheck) scheduleMarker(ctx context.Context, entry *bucketsync.
 	}
 	home := entry.Location.Directory.Home()
 	file := model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode}
-	_, err = namespace.ExportPermissions.Call(ctx, c.Caller, home, &namespace.Metadata{File: file, Revision: entry.Stat.Revision})
+	request := &namespace.Metadata{File: file, Revision: entry.Stat.Revision}
+	_, err = namespace.ExportPermissions.Call(ctx, c.Caller, home, request)
 	return err
 }

@@ -68,7 +68,8 @@ func applyMarkerAttributes(txn *statemachine.Txn, marker *namespace.Metadata) {
 		entry.ApplyMetadata(marker)
 		entry.ReportInheritanceChange(txn, previous.Attributes)
 		if wasRead && marker.Missing&protocol.SetPermissions != 0 && previous.PermissionSource == model.PermissionsOwn {
-			txn.Emit(namespace.InheritanceChanged{Directory: previous.Inode}) // Only an older marker has the permissions.
+			// Only an older marker has the permissions.
+			txn.Emit(namespace.InheritanceChanged{Directory: previous.Inode})
 		}
 		if current := entry.Stat.Attributes; (wasRead || previous.PermissionSource == model.PermissionsInherited) && marker.WriteTime != 0 &&
 			current.GetPermissions() != previous.Attributes.GetPermissions() {

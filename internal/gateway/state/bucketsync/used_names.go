@@ -46,7 +46,8 @@ func storeUsedNames(txn *statemachine.Txn, batch *UsedNames) (*wire.Empty, error
 		txn.Delete(key)
 	}
 	if len(batch.Locations) > 0 {
-		kv.SetRecord(txn, kv.MakeKey(tableUsedNames, uint64(txn.Time), txn.Index), &UsedNames{Locations: batch.Locations})
+		key := kv.MakeKey(tableUsedNames, uint64(txn.Time), txn.Index)
+		kv.SetRecord(txn, key, &UsedNames{Locations: batch.Locations})
 	}
 	return nil, nil
 }

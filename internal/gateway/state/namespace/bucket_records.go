@@ -66,8 +66,8 @@ type EntrySync struct {
 	PermissionChange *PermissionChange
 	// LinkedObject is, in a link that has no Source yet, the version whose key UncheckedRename names.
 	LinkedObject *model.ObjectRef
-	// HasMovedPredecessor means, in an entry that needs metadata, that a version below Source belongs to a file that has
-	// left with its directory. Only a permission record can still have the permissions of that version.
+	// HasMovedPredecessor means, in an entry that needs metadata, that a version below Source belongs to a file that
+	// has left with its directory. Only a permission record can still have the permissions of that version.
 	HasMovedPredecessor bool
 }
 

@@ -72,7 +72,8 @@ func NewDirectoryEntry(txn *statemachine.Txn, parent *Directory, name string, at
 	directoryCreated.Send(txn, home, &Directory{
 		ID: entry.Stat.Inode, Location: location, Prefix: prefix, Listed: listed,
 		Correction: parent.selectCorrection(txn, attributes),
-		KeyLimit:   parent.KeyLimit, TouchTime: txn.Time, SuffixBound: suffixBoundStep, Sync: makeDirectorySync(parent, listed),
+		KeyLimit:   parent.KeyLimit, TouchTime: txn.Time, SuffixBound: suffixBoundStep,
+		Sync: makeDirectorySync(parent, listed),
 	})
 	return entry
 }

@@ -57,7 +57,8 @@ func (d *Directory) getCorrection(txn *statemachine.Txn) *Correction {
 // other attributes as they are, even if those equal Correction.Previous.
 func (d *Directory) selectCorrection(txn *statemachine.Txn, attributes model.Attributes) *Correction {
 	correction := d.getCorrection(txn)
-	if correction != nil && attributes.GetPermissions() != correction.Current.GetPermissions() && txn.ClusterVersion >= 4 {
+	if correction != nil && txn.ClusterVersion >= 4 &&
+		attributes.GetPermissions() != correction.Current.GetPermissions() {
 		return nil
 	}
 	return correction

@@ -52,7 +52,8 @@ func ChangeMarker(txn *statemachine.Txn, change *Metadata) {
 			PutDirectory(txn, directory)
 		}
 		marker := GetOrCreateMarker(txn, directory.ID)
-		isChanged := marker.Stat.Attributes.GetPermissions() != change.Attributes.GetPermissions() || marker.NeedsMetadata
+		isChanged := marker.NeedsMetadata ||
+			marker.Stat.Attributes.GetPermissions() != change.Attributes.GetPermissions()
 		if isChanged && (marker.Change > 0 || hasVisibleEntry(txn, directory.ID)) { // Its export checks the entries.
 			marker.Sync.PermissionChange = &PermissionChange{Mask: protocol.SetPermissions, Time: txn.Time}
 		}
