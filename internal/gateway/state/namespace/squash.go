@@ -133,7 +133,7 @@ func (e *Entry) recordWritableDirectory(txn *statemachine.Txn) {
 	if !e.Stat.Attributes.PermitsNonRoot(model.AccessWrite) {
 		hashPrefix, firstVersion = HashRemovedDirectory, 4
 	}
-	if !e.IsDirectory() || int(txn.ClusterVersion) < firstVersion {
+	if !e.IsDirectory() || txn.ClusterVersion < firstVersion {
 		return
 	}
 	parent, err := LoadDirectory(txn, e.location.Directory)
