@@ -71,5 +71,8 @@ func TestFirstListingContinuesAfterARestartOfItsGateway(t *testing.T) {
 	f.restartFirstGateway()
 	require.NoError(t, <-finished)
 	require.Len(t, entries, largeEntryCount)
-	require.NotContains(t, listMarkers()[requestCount:], secondMarker)
+	// A comparison with the bucket can follow, and starts at the first key.
+	markers := listMarkers()[requestCount:]
+	resumeIndex := slices.IndexFunc(markers, func(marker string) bool { return marker > secondMarker })
+	require.NotContains(t, markers[:resumeIndex], secondMarker)
 }
