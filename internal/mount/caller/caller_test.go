@@ -173,6 +173,20 @@ func TestFamilyHasTheOrphansOfASubreaperUntilItsDescriptorCloses(t *testing.T) {
 	require.False(t, family.HasMember(holder.process))
 }
 
+func TestFamilyOfAProcessThatHasNeverForkedOmitsItsJob(t *testing.T) {
+	path := t.TempDir() + "/lock"
+	holder := startShell(t, syscall.SysProcAttr{Setpgid: true})
+	family := Family{Opener: holder.process, OpenTime: clock.Now()}
+	holder.runCommand("exec 9> " + path + "; echo 0")
+	var stat unix.Stat_t
+	require.NoError(t, unix.Stat(path, &stat))
+	family.Inode = stat.Ino
+	sibling := startShell(t, syscall.SysProcAttr{Setpgid: true, Pgid: int(holder.process)})
+	require.False(t, family.HasMember(sibling.process))
+	holder.runCommand("env echo 0")
+	require.True(t, family.HasMember(sibling.process))
+}
+
 func TestMountTableShowsAMountOnAnEntryOfTheDevice(t *testing.T) {
 	table := []byte(`20 1 8:1 / / rw - ext4 /dev/sda1 rw
 30 20 0:50 /volume /container rw - fuse.duplexfs gateway rw

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // clockTick is USER_HZ, the unit of times in /proc.
@@ -56,6 +58,9 @@ type lineage struct{ ancestry, orphans []Thread }
 func (f Family) traceLineage(t Thread) lineage {
 	traced, holders := lineage{ancestry: t.ListAncestry()}, f.Opener.ListAncestry()
 	holderGroup := f.Opener.readStat().getNumber(groupField)
+	if !f.Opener.mayHaveForked() && (f.Locker == 0 || f.Locker == f.Opener) {
+		holders = nil
+	}
 	for index := 1; index < len(traced.ancestry); index++ {
 		child, parent := traced.ancestry[index-1], traced.ancestry[index]
 		stat := child.readStat()
@@ -66,6 +71,14 @@ func (f Family) traceLineage(t Thread) lineage {
 		}
 	}
 	return traced
+}
+
+// mayHaveForked is false if the process t has no child and has had none. The kernel adds the page faults of each
+// child that ends to those of its parent, unless that ignores SIGCHLD.
+func (t Thread) mayHaveForked() bool {
+	return slices.ContainsFunc(t.listThreads(0), func(thread Thread) bool { return len(thread.listChildren()) > 0 }) ||
+		t.readStat().getNumber(childFaultsField) > 0 ||
+		parseMask(t.readFile("status"), "SigIgn")&(1<<(unix.SIGCHLD-1)) != 0
 }
 
 // hasForeignSession reports whether the session of the process t, which has stat, suggests that parent has adopted

@@ -134,12 +134,13 @@ func (t Thread) readFile(name string) []byte {
 
 // The numbers of fields in proc_pid_stat(5).
 const (
-	stateField     = 3
-	groupField     = 5
-	sessionField   = 6
-	flagsField     = 9
-	startTimeField = 22
-	exitCodeField  = 52
+	stateField       = 3
+	groupField       = 5
+	sessionField     = 6
+	flagsField       = 9
+	childFaultsField = 11
+	startTimeField   = 22
+	exitCodeField    = 52
 )
 
 // statFields is the content of /proc/PID/stat from stateField on.

@@ -30,6 +30,7 @@ type description struct {
 	movedAppendEnd atomic.Uint64
 	splitWrite     atomic.Pointer[splitWrite]
 	failedRead     atomic.Pointer[failedRead]
+	staleMapping   atomic.Pointer[staleMapping]
 	writers        writerWatches
 }
 
@@ -112,7 +113,8 @@ func (s *server) needsDirectIO(opened *description) bool {
 	case opened.isWritable(): // One FSYNC follows a cached O_SYNC write, however large that is.
 		return flags&syscall.O_DSYNC == 0
 	}
-	return target.hasChanged.Load()
+	// A read through the page cache would count as one of all the bytes that the kernel reads ahead.
+	return target.hasChanged.Load() || opened.file.GetStatus().AwaitsRead && flags&openFlagExecute == 0
 }
 
 // showHandle makes the handle of opened define the size and the pages of its node. It requires s.mutex.

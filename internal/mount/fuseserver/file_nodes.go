@@ -39,8 +39,8 @@ type fileNodes struct {
 	shared *node
 	// replacedNumber is the st_ino of the nodes that lookups return, or 0 for the regular one.
 	replacedNumber uint64
-	// lastSyncer has made the latest fsync or synchronous write, or is 0.
-	lastSyncer session.ActorID
+	// syncers lists the latest processes to call fsync or to write synchronously.
+	syncers []session.ActorID
 	// openingWriterCount counts the opens for writing that are in progress.
 	openingWriterCount int
 }

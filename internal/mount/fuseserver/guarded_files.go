@@ -34,19 +34,19 @@ func (s *server) refreshGuardedFiles(locker session.Caller, locked *node) {
 		guarded = s.listOpenNodes()
 	}
 	for _, target := range guarded {
-		switch {
-		case target.shown == nil || target.shown.isExecutable || target.siblings == locked.siblings:
+		if target.shown == nil || target.shown.isExecutable || target.siblings == locked.siblings {
+			continue
+		}
+		switch file := target.shown.file; {
+		case !file.HasNewLock(locker): // The grant has advanced it.
 		case target.stat.Size <= maxStoredBytes && !s.config.SharesOpens:
 			s.dropPages(target) // While it is idle, it costs later locks nothing.
 		default:
-			file := target.shown.file
 			s.mutex.Unlock()
-			if file.HasNewLock(locker) {
-				_ = file.Refresh(locker) // Its next use reports the error.
-			}
+			_ = file.Refresh(locker) // Its next use reports the error.
 			s.mutex.Lock()
-			s.announceContent(target, caller.Thread(locker.Task), (*node).lacksAdvance)
 		}
+		s.announceContent(target, caller.Thread(locker.Task), (*node).lacksAdvance)
 	}
 }
 

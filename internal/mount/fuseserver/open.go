@@ -135,6 +135,9 @@ func (s *server) openFile(input *fuse.OpenIn, opened *description, history openH
 	} else {
 		opened.file, err = s.session.OpenFile(newCaller(header, 0), view.ref, options)
 	}
+	if err == nil && options.Write {
+		opened.staleMapping.Store(s.findStaleMapping(opened, opened.file.GetOpener()))
+	}
 	if err == nil && (input.Mode&fuse.OPEN_KILL_SUIDGID != 0 || options.Truncate && s.isSquashed(header)) {
 		err = s.removePrivileges(header, opened.file)
 	}
@@ -238,6 +241,10 @@ func (s *server) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, ou
 	s.mutex.Unlock()
 	options := s.newOpenOptions(opened)
 	if options.Exclusive && options.Write { // The kernel removes O_TRUNC from such a request.
+		if history.flags == 0 {
+			call := thread.ReadCall()
+			history.flags, _ = call.GetOpenFlags()
+		}
 		options.Truncate = history.flags&syscall.O_TRUNC != 0
 	}
 	var location model.Location
