@@ -244,3 +244,14 @@ func TestRetainedCopyOfTheLongestKeyFits(t *testing.T) {
 		return err
 	})
 }
+
+func TestSavesAndObjectsAreRetainedOnMinIO(t *testing.T) {
+	f := startMinIOCluster(t)
+	f.hosts[0].runScript("mkdir d; printf file > d/saved")
+	f.putObject("d/imported", "object")
+	f.runTool("sync", f.directory)
+	f.putObject("d/saved", "update")
+	f.hosts[0].runScript("printf edit > d/imported")
+	f.requireRetainedCopies(retainedCopies{"d/saved": {"file"}, "d/imported": {"object"}})
+	f.waitForTree(tree{"d/saved": "update", "d/imported": "edit"})
+}

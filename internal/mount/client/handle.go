@@ -145,8 +145,6 @@ type Handle struct {
 	closeFailure closeFailure
 	// informedThread got an error from a write or a save after the last change, or is 0.
 	informedThread process.Thread
-	// lostRenameTarget is the target of a rename by this host that has made the file a conflict copy instead, or nil.
-	lostRenameTarget *model.Location
 	// isTailChecked means that fetchRemovedTail has nothing more for h.
 	isTailChecked bool
 	// siblingFailure is the result of the next TakeSiblingFailure.

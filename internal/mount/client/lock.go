@@ -172,9 +172,6 @@ func (h *Handle) changeLock(lock model.Lock, options LockOptions) error {
 		if err == nil && len(weakened) == 0 {
 			err = h.checkSeparation(&reply.Snapshot.Stat)
 		}
-		if err == nil && !wasLocked {
-			err = h.checkRenameTarget()
-		}
 	}
 	granted, err := h.finishLockRequest(holder, request, options, reply, err)
 	if mustUnlockToWait && status.Is(err, status.WouldBlock) {

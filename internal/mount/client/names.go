@@ -244,7 +244,6 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 	if request.Source != request.Target { // The kernel sends such a request if the two lookups gave different nodes.
 		c.recordFormerName(thread, request.Source, source)
 	}
-	c.recordRenameTarget(request.Target, reply)
 	c.settleLastRead(thread, request.Target, request.LastRead, reply)
 	c.expireFilesAt(request.Target)
 	c.observeStat(reply.Location, stat)

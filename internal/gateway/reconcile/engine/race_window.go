@@ -78,7 +78,8 @@ func (e *Engine) checkRaceWindow(
 			}
 		}
 		isSuspect := (isRacing || bootWindow > 0) && !followsSave(object, record.Save) && !namesReplacedVersion(object, history[exportIndex].ID)
-		if isSuspect && !e.isCopyOfBase(ctx, *state, object) {
+		isKnownToDiffer := object == current && !request.HasSameBytes
+		if isSuspect && (isKnownToDiffer || !e.isCopyOfBase(ctx, *state, object)) {
 			request.MayBeRacing, request.RaceWindow = isRacing, max(request.RaceWindow, bootWindow)
 		}
 		if request.MayBeRacing || object == current || !e.canBeCopyOfBase(ctx, *state, object) {

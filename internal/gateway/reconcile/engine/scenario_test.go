@@ -114,6 +114,24 @@ func TestBucketRequestCounts(t *testing.T) {
 	}
 }
 
+// The GETs compare the first block of the two versions, which have one size.
+func TestRaceWindowAddsOnlyTheWriteOfItsCopy(t *testing.T) {
+	for program, expected := range map[string]map[string]int{
+		"wait .; PUT a":    {"HEAD": 1, "HISTORY": 1, "GET": 2},
+		"PUT a":            {"HEAD": 1, "HISTORY": 1, "GET": 2, "PUT": 1},
+		"DELETE a":         {"HEAD": 1, "HISTORY": 1},
+		"wait .; save a":   {"PUT": 1},
+		"save a; wait .":   {"PUT": 1},
+		"wait .; remove a": {"HEAD": 1, "DELETE": 1},
+	} {
+		w := newWorld(settings{raceWindow: defaultRaceWindow})
+		w.runSetup(parseProgram("list .; save a")...)
+		clear(w.bucket.requestCounts)
+		w.runUntilIdle(parseProgram(program)...)
+		require.Equal(t, expected, w.bucket.requestCounts, program)
+	}
+}
+
 func TestTombstonesAreReclaimedAfterTwoGenerations(t *testing.T) {
 	w := runProgram(t, "list .; PUT a; PUT d/b; save c", "DELETE a; DELETE d/b; remove c")
 	countRows := func() (rowCount int) {
