@@ -54,7 +54,8 @@ func TestOperatorShowsAndDeletesARetainedCopy(t *testing.T) {
 	f.runTool("conflicts", "resolve", key, "--keep", "current")
 	require.Empty(t, f.hosts[0].listHistory(0, "doc.txt"))
 	f.requireToolFailure("not a retained copy", "conflicts", "resolve", key, "--keep", "current")
-	f.requireToolFailure("not a retained copy", "conflicts", "resolve", keymap.RetainedPrefix+"../root", "--keep", "current")
+	f.requireToolFailure("not a retained copy",
+		"conflicts", "resolve", keymap.RetainedPrefix+"../root", "--keep", "current")
 }
 
 func TestFsckImportAndRestoreIgnoreRetainedCopies(t *testing.T) {

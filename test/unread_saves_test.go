@@ -39,7 +39,7 @@ def run_shell(script):
     subprocess.run(["bash", "-ec", script], cwd=local, check=True, stdout=subprocess.DEVNULL)
 `
 
-// tableWriterPrelude saves "old" in a table. Another process overwrites that in write_table, and saves it in save_table.
+// tableWriterPrelude saves "old" in a table. Another process serves write_table and save_table.
 const tableWriterPrelude = `
 def serve_requests():
     table = os.open(local + "table", os.O_WRONLY)
@@ -72,20 +72,38 @@ func TestRenameOverASaveThatItsSourceLacksRetainsIt(t *testing.T) {
 	runRemovalCases(t, tableWriterPrelude, map[string]removalCase{
 		"by the reader": {`write_table(); copy_table(); save_table(); replace_table()`, old, retained},
 		"by another process": {
-			`write_table(); run_shell("cp table copy"); save_table(); run_shell("cat table; mv copy table")`, old, retained,
+			`write_table(); run_shell("cp table copy"); save_table(); run_shell("cat table; mv copy table")`,
+			old, retained,
 		},
-		"write after the open":   {`r = open_table(); write_table(); save_table(); r.close(); replace_table()`, old, retained},
-		"write after the close":  {`copy_table(); write_table(); save_table(); replace_table()`, old, retained},
-		"save after the rename":  {`copy_table(); write_table(); replace_table(); save_table()`, old, retained},
-		"open without a read":    {`write_table(); copy_table(); save_table(); open(local + "table").close(); replace_table()`, old, retained},
-		"truncation by a reader": {`write_table(); copy_table(); save_table(); os.truncate(local + "table", 0); replace_table()`, old, retained},
+		"write after the open": {
+			`r = open_table(); write_table(); save_table(); r.close(); replace_table()`,
+			old, retained,
+		},
+		"write after the close": {`copy_table(); write_table(); save_table(); replace_table()`, old, retained},
+		"save after the rename": {`copy_table(); write_table(); replace_table(); save_table()`, old, retained},
+		"open without a read": {
+			`write_table(); copy_table(); save_table(); open(local + "table").close(); replace_table()`,
+			old, retained,
+		},
+		"truncation by a reader": {
+			`write_table(); copy_table(); save_table(); os.truncate(local + "table", 0); replace_table()`,
+			old, retained,
+		},
 		"read of a writable handle": {`write_table(); write_file(local + "copy", open(local + "table", "r+b", 0).read())
 save_table(); replace_table()`, old, retained},
-		"locked mark by the reader": {`write_table(); copy_table(); save_table(); mark = os.open(local + "table", os.O_WRONLY)
-fcntl.lockf(mark, fcntl.LOCK_EX, 1); os.write(mark, b"N"); os.close(mark); replace_table()`, old, retainedCopies{"table": {"New"}}},
-		"unlink of a backup": {`write_table(); copy_table(); save_table(); run_shell("mv table old; mv copy table; rm old")`,
-			old, retainedCopies{"old": {"new"}}},
-		"read again":  {`write_table(); copy_table(); save_table(); copy_table(); replace_table()`, tree{"table": "new"}, nil},
+		"locked mark by the reader": {
+			`write_table(); copy_table(); save_table(); mark = os.open(local + "table", os.O_WRONLY)
+fcntl.lockf(mark, fcntl.LOCK_EX, 1); os.write(mark, b"N"); os.close(mark); replace_table()`,
+			old, retainedCopies{"table": {"New"}},
+		},
+		"unlink of a backup": {
+			`write_table(); copy_table(); save_table(); run_shell("mv table old; mv copy table; rm old")`,
+			old, retainedCopies{"old": {"new"}},
+		},
+		"read again": {
+			`write_table(); copy_table(); save_table(); copy_table(); replace_table()`,
+			tree{"table": "new"}, nil,
+		},
 		"read by sed": {`write_table(); save_table(); run_shell("sed -i s/new/x/ table")`, tree{"table": "x"}, nil},
 	})
 }
@@ -100,11 +118,15 @@ func TestUnlinkOrTruncationOfAnUnreadSaveRetainsIt(t *testing.T) {
 		"save after the open": {`r = open_table(); write_table(); save_table(); unlink_table()`, old, retained},
 		"cached read after the write": {`reader = open(local + "table", "rb", 0); write_table()
 write_file(local + "copy", reader.read(3)); save_table(); unlink_table()`, old, retained},
-		"lock of the parent": {`write_table(); r = open_table(); save_table(); fcntl.flock(r, fcntl.LOCK_EX); run_shell("rm table")`,
-			old, retained},
+		"lock of the parent": {
+			`write_table(); r = open_table(); save_table(); fcntl.flock(r, fcntl.LOCK_EX); run_shell("rm table")`,
+			old, retained,
+		},
 		"read again": {copyBeforeSave + `copy_table(); unlink_table()`, tree{"copy": "new"}, nil},
-		"lock after a read": {`write_table(); r = open_table(); save_table(); fcntl.flock(r, fcntl.LOCK_EX); unlink_table()`,
-			old, retained},
+		"lock after a read": {
+			`write_table(); r = open_table(); save_table(); fcntl.flock(r, fcntl.LOCK_EX); unlink_table()`,
+			old, retained,
+		},
 		"lock without a read": {`write_table(); lock = os.open(local + "table", os.O_WRONLY); save_table()
 fcntl.flock(lock, fcntl.LOCK_EX); unlink_table()`, tree{}, nil},
 	})
@@ -120,13 +142,18 @@ os.write(report, b"new")`
 	old, retained := tree{"archive": "old"}, retainedCopies{"report": {"new"}}
 	runRemovalCases(t, prelude, map[string]removalCase{
 		"itself": {`copy_report(); unlink_report(); os.close(report)`, old, retained},
-		"child": {`subprocess.run(["cp", "report", "archive"], cwd=local, check=True); unlink_report(); os.close(report)`,
-			old, retained},
+		"child": {
+			`subprocess.run(["cp", "report", "archive"], cwd=local, check=True); unlink_report(); os.close(report)`,
+			old, retained,
+		},
 		"closed": {`copy_report(); os.close(report); unlink_report()`, old, retained},
 		"saved twice": {`copy_report(); os.fsync(report); os.write(report, b"er"); os.close(report); unlink_report()`,
 			old, retainedCopies{"report": {"newer"}}},
-		"read again":  {`copy_report(); os.close(report); copy_report(); unlink_report()`, tree{"archive": "new"}, nil},
-		"saved first": {`os.fsync(report); copy_report(); unlink_report(); os.close(report)`, tree{"archive": "new"}, nil},
+		"read again": {`copy_report(); os.close(report); copy_report(); unlink_report()`, tree{"archive": "new"}, nil},
+		"saved first": {
+			`os.fsync(report); copy_report(); unlink_report(); os.close(report)`,
+			tree{"archive": "new"}, nil,
+		},
 		"unsaved":     {`unlink_report(); os.write(report, b"er"); os.close(report)`, tree{}, nil},
 		"saved alone": {`os.close(report); unlink_report()`, tree{}, nil},
 	})
@@ -145,20 +172,34 @@ os.sendfile(os.memfd_create("archive"), reader, 0, 9); os.close(scan); `
 	runRemovalCases(t, prelude, map[string]removalCase{
 		"new file": {`scan = start_scan(); run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`,
 			tree{"archive": ""}, retained},
-		"saved file": {oldScan + `scan = start_scan(); run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`,
-			tree{"archive": "old"}, retained},
-		"size 0 without an open": {`scan = start_scan(); os.stat(local + "scan"); os.close(scan); os.unlink(local + "scan")`,
-			tree{}, retained},
-		"unlink by the reader": {oldScan + `scan = start_scan(); read_file(local + "scan"); os.close(scan); os.unlink(local + "scan")`,
-			tree{}, retained},
-		"rename of an early copy": {oldScan + `scan = start_scan(); run_shell("cp scan copy"); os.close(scan); run_shell("mv copy scan")`,
-			tree{"scan": "old"}, retained},
+		"saved file": {
+			oldScan + `scan = start_scan(); run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`,
+			tree{"archive": "old"}, retained,
+		},
+		"size 0 without an open": {
+			`scan = start_scan(); os.stat(local + "scan"); os.close(scan); os.unlink(local + "scan")`,
+			tree{}, retained,
+		},
+		"unlink by the reader": {
+			oldScan + `scan = start_scan(); read_file(local + "scan"); os.close(scan); os.unlink(local + "scan")`,
+			tree{}, retained,
+		},
+		"rename of an early copy": {
+			oldScan + `scan = start_scan(); run_shell("cp scan copy"); os.close(scan); run_shell("mv copy scan")`,
+			tree{"scan": "old"}, retained,
+		},
 		"append": {oldScan + `read_file(local + "scan"); os.close(start_scan(os.O_APPEND)); os.unlink(local + "scan")`,
 			tree{}, retainedCopies{"scan": {"oldnew"}}},
-		"empty sendfile":            {emptyRead + `os.unlink(local + "scan")`, tree{}, retained},
-		"empty sendfile and a lock": {emptyRead + `fcntl.flock(reader, fcntl.LOCK_EX); os.unlink(local + "scan")`, tree{}, retained},
-		"read again": {`scan = start_scan(); read_file(local + "scan"); os.close(scan); read_file(local + "scan"); os.unlink(local + "scan")`,
-			tree{}, nil},
+		"empty sendfile": {emptyRead + `os.unlink(local + "scan")`, tree{}, retained},
+		"empty sendfile and a lock": {
+			emptyRead + `fcntl.flock(reader, fcntl.LOCK_EX); os.unlink(local + "scan")`,
+			tree{}, retained,
+		},
+		"read again": {
+			`scan = start_scan(); read_file(local + "scan"); os.close(scan); read_file(local + "scan")
+os.unlink(local + "scan")`,
+			tree{}, nil,
+		},
 	})
 }
 
@@ -194,19 +235,36 @@ def save_bytes(content):
 def open_log(flags=0, name="log"):
     return os.open(local + name, os.O_RDWR | os.O_CREAT | flags)`
 	runRemovalCases(t, prelude, map[string]removalCase{
-		"appends": {`log = open_log(os.O_APPEND); save_bytes(b"0"); run_shell("mv log old; cp old archive"); save_bytes(b"1")
-run_shell("rm old"); save_bytes(b"2"); save_bytes(b"3")`, tree{"archive": "0"}, retainedCopies{"old": {"01", "2", "3"}}},
-		"writes": {`log = open_log(); save_bytes(b"start "); run_shell("sed -i s/start/begin/ log"); save_bytes(b"payment")
+		"appends": {
+			`log = open_log(os.O_APPEND); save_bytes(b"0"); run_shell("mv log old; cp old archive"); save_bytes(b"1")
+run_shell("rm old"); save_bytes(b"2"); save_bytes(b"3")`,
+			tree{"archive": "0"}, retainedCopies{"old": {"01", "2", "3"}},
+		},
+		"writes": {
+			`log = open_log(); save_bytes(b"start "); run_shell("sed -i s/start/begin/ log"); save_bytes(b"payment")
 save_bytes(b" end"); os.pwrite(log, b"S", 0); os.close(log)`,
-			tree{"log": "begin "}, retainedCopies{"log": {"start payment", " end", "Start payment end"}}},
-		"last close": {`log = open_log(); run_shell("rm log"); os.write(log, b"line")`, tree{}, retainedCopies{"log": {"line"}}},
-		"large": {`log = open_log(); run_shell("rm log"); save_bytes(b"a" * 5000000); os.pwrite(log, b"b", 0); os.fsync(log)`,
-			tree{}, retainedCopies{"log": {strings.Repeat("a", 5000000), "b" + strings.Repeat("a", 4999999)}}},
-		"mapping": {`log = open_log(); save_bytes(b"aaaa"); mapping = mmap.mmap(log, 4); run_shell("cp log archive; rm log")
-mapping[:3] = b"QQQ"; mapping.flush()`, tree{"archive": "aaaa"}, retainedCopies{"log": {"aaaa", "QQQa"}}},
+			tree{"log": "begin "}, retainedCopies{"log": {"start payment", " end", "Start payment end"}},
+		},
+		"last close": {
+			`log = open_log(); run_shell("rm log"); os.write(log, b"line")`,
+			tree{}, retainedCopies{"log": {"line"}},
+		},
+		"large": {
+			`log = open_log(); run_shell("rm log"); save_bytes(b"a" * 5000000); os.pwrite(log, b"b", 0)
+os.fsync(log)`,
+			tree{}, retainedCopies{"log": {strings.Repeat("a", 5000000), "b" + strings.Repeat("a", 4999999)}},
+		},
+		"mapping": {
+			`log = open_log(); save_bytes(b"aaaa"); mapping = mmap.mmap(log, 4); run_shell("cp log archive; rm log")
+mapping[:3] = b"QQQ"; mapping.flush()`,
+			tree{"archive": "aaaa"}, retainedCopies{"log": {"aaaa", "QQQa"}},
+		},
 		"shared with a reader": {`run_shell("exec 3> log 4< log; rm log; printf line >&3; cat <&4 > archive")`,
 			tree{"archive": "line"}, retainedCopies{"log": {"line"}}},
-		"removed by the writer": {`log = open_log(); os.unlink(local + "log"); save_bytes(b"scratch"); os.close(log)`, tree{}, nil},
+		"removed by the writer": {
+			`log = open_log(); os.unlink(local + "log"); save_bytes(b"scratch"); os.close(log)`,
+			tree{}, nil,
+		},
 	})
 }
 

@@ -37,7 +37,9 @@ func (p *process) requireFailure(script, expectedMessage string) {
 // saveVersion puts content as a version of path with the attributes of a file.
 func (f *fixture) saveVersion(path, content string, uid int, mode string) {
 	f.t.Helper()
-	metadata := map[string]string{"file-owner": strconv.Itoa(uid), "file-group": "2000", "file-permissions": "0100" + mode}
+	metadata := map[string]string{
+		"file-owner": strconv.Itoa(uid), "file-group": "2000", "file-permissions": "0100" + mode,
+	}
 	f.putObjectWithUserMetadata(path, content, metadata)
 }
 
@@ -49,7 +51,8 @@ func (f *fixture) putRetainedCopy(path, content string, uid int, copyTime time.T
 	source := f.directory + "/" + path
 	key := keymap.MakeRetainedKeys(source, keymap.MaxKeyBytes).FormatKey(copyTime.UnixNano(), "host7", uint64(uid))
 	root.putObjectWithUserMetadata(key, content, map[string]string{
-		"file-owner": strconv.Itoa(uid), "file-permissions": "0100640", keymap.ConflictPathMetadataName: url.PathEscape(source),
+		"file-owner": strconv.Itoa(uid), "file-permissions": "0100640",
+		keymap.ConflictPathMetadataName: url.PathEscape(source),
 		keymap.ConflictHostMetadataName: "host7", keymap.ConflictCauseMetadataName: "file-removal",
 	})
 	return key
@@ -83,9 +86,12 @@ func TestHistoryHasTheVersionsAndRetainedCopiesOfOneKey(t *testing.T) {
 	require.Equal(t, []string{"first-doc.txt", "retained-doc.txt", "second"}, f.hosts[0].listHistory(0, "doc.txt"))
 	require.Equal(t, []string{"first-doc", "retained-doc"}, f.hosts[0].listHistory(0, "doc"))
 	require.Empty(t, f.hosts[0].listHistory(0, "absent"))
-	require.Regexp(t, `^doc\.conflict-\d{8}T\d{6}Z-host7-\w+\.txt$`, f.hosts[0].runScript("ls .duplexfs-versions/doc.txt | tail -1"))
+	require.Regexp(t, `^doc\.conflict-\d{8}T\d{6}Z-host7-\w+\.txt$`,
+		f.hosts[0].runScript("ls .duplexfs-versions/doc.txt | tail -1"))
 	require.NotContains(t, f.hosts[0].runScript("ls -aR"), ".duplexfs")
-	for _, name := range []string{"other", "20270101T000000Z-null.txt", "20270101T000000Z-no%20such.txt", "20270101T000000Z-%zz.txt"} {
+	for _, name := range []string{
+		"other", "20270101T000000Z-null.txt", "20270101T000000Z-no%20such.txt", "20270101T000000Z-%zz.txt",
+	} {
 		f.hosts[0].requireFailure("cat .duplexfs-versions/doc.txt/"+name, "No such file or directory")
 	}
 }
@@ -95,10 +101,13 @@ func TestHistoryIsReadOnly(t *testing.T) {
 	f := useSharedCluster(t)
 	f.importObject("doc", "content")
 	for _, command := range []string{
-		"echo x > $version", "echo x >> $version", "truncate -s 0 $version", "rm $version", "chmod 666 $version", "touch $version",
-		"mv $version $version.old", "touch $history/new", "mkdir $history/new", "ln -s doc $history/new", "rmdir $history", "mv doc $history/",
+		"echo x > $version", "echo x >> $version", "truncate -s 0 $version", "rm $version",
+		"chmod 666 $version", "touch $version",
+		"mv $version $version.old", "touch $history/new", "mkdir $history/new", "ln -s doc $history/new",
+		"rmdir $history", "mv doc $history/",
 	} {
-		f.hosts[0].requireFailure("history=.duplexfs-versions/doc; version=$(echo $history/*); "+command, "Read-only file system")
+		f.hosts[0].requireFailure("history=.duplexfs-versions/doc; version=$(echo $history/*); "+command,
+			"Read-only file system")
 	}
 	f.hosts[0].requireFailure("ln .duplexfs-versions/doc/* link", "Invalid cross-device link")
 	f.hosts[0].requireFailure("flock -s .duplexfs-versions/doc/* true", "No locks available")

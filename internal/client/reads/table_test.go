@@ -169,7 +169,8 @@ func TestSuspectedReadProtectsLaterContentButEntitlesToNothing(t *testing.T) {
 	table, read := NewTable(DefaultCapacity), makeRead(0)
 	read.IsSuspected = true
 	table.RecordRead(editor, read)
-	require.Equal(t, protocol.LastRead{MayBeForgotten: true, PathImportIndex: new(uint64(7))}, getLastRead(table, editor, read))
+	expected := protocol.LastRead{MayBeForgotten: true, PathImportIndex: new(uint64(7))}
+	require.Equal(t, expected, getLastRead(table, editor, read))
 	require.True(t, getLastRead(table, editor, addImport(read)).Exists)
 	table.RecordRead(editor, makeRead(0))
 	require.True(t, getLastRead(table, editor, read).Exists)

@@ -93,8 +93,9 @@ func (c *Client) ListConflicts(ctx context.Context, root string) ([]Conflict, er
 func describeConflict(info namespace.ConflictInfo) Conflict {
 	copyPath := encodeEntryPath(info.Path)
 	return Conflict{
-		Kind: KindConflict, Path: copyPath, OriginalPath: path.Join(path.Dir(copyPath), path.Base(info.Conflict.OriginalPath)),
-		Host: info.Conflict.Host, Cause: info.Conflict.Cause, Time: time.Unix(0, info.Conflict.Time).UTC(),
+		Kind: KindConflict, Path: copyPath,
+		OriginalPath: path.Join(path.Dir(copyPath), path.Base(info.Conflict.OriginalPath)),
+		Host:         info.Conflict.Host, Cause: info.Conflict.Cause, Time: time.Unix(0, info.Conflict.Time).UTC(),
 		Size: info.Size, location: info.File.Location,
 	}
 }

@@ -81,8 +81,9 @@ func (c *Client) listRetainedCopies(ctx context.Context, root string, minCount i
 func describeRetainedCopy(retained *versions.RetainedCopy) Conflict {
 	prefix, component := keymap.SplitKey(retained.SourceKey)
 	return Conflict{
-		Kind: KindRetained, Path: retained.Key, OriginalPath: encodeEntryPath(prefix + keymap.EncodeFileName(component)),
-		Host: retained.Host, Cause: retained.Cause, Time: retained.Time.UTC(), Size: retained.Size,
+		Kind: KindRetained, Path: retained.Key,
+		OriginalPath: encodeEntryPath(prefix + keymap.EncodeFileName(component)),
+		Host:         retained.Host, Cause: retained.Cause, Time: retained.Time.UTC(), Size: retained.Size,
 	}
 }
 
@@ -116,7 +117,8 @@ func (c *Client) resolveRetainedCopy(ctx context.Context, key string, keep Side)
 		return nil, err
 	}
 	if !request.Deletes {
-		return nil, status.Errorf(status.InvalidArgument, "--keep %s does not apply to a retained copy: cp %q on a mount",
+		return nil, status.Errorf(status.InvalidArgument,
+			"--keep %s does not apply to a retained copy: cp %q on a mount",
 			keep, new(describeRetainedCopy(retained)).getHistoryPath())
 	}
 	return &Resolution{}, nil

@@ -94,7 +94,8 @@ func (p *PathStatus) Print(output io.Writer) {
 
 // Print writes d as text.
 func (d *ConflictDetails) Print(output io.Writer) {
-	fmt.Fprintf(output, "Cause:\t%s\nHost:\t%s\nTime:\t%s\n", quoteText(d.Cause), quoteText(d.Host), d.Time.Format(time.RFC3339))
+	fmt.Fprintf(output, "Cause:\t%s\nHost:\t%s\nTime:\t%s\n",
+		quoteText(d.Cause), quoteText(d.Host), d.Time.Format(time.RFC3339))
 	if d.Kind == KindRetained {
 		fmt.Fprintf(output, "\nRetained copy\nKey:\t%s\nSize:\t%d\n", quoteText(d.Path), d.Size)
 		fmt.Fprintf(output, "On a mount:\t%s\n", quoteText(d.HistoryPath))

@@ -81,6 +81,7 @@ func (c *call) readVersion(ctx context.Context, request *protocol.ReadVersionReq
 	if err != nil || request.Length == 0 {
 		return &protocol.Bytes{}, err
 	}
-	data, err := c.Content.ReadExtent(ctx, &model.Extent{Object: object, SourceOffset: request.Offset, Length: request.Length})
+	extent := &model.Extent{Object: object, SourceOffset: request.Offset, Length: request.Length}
+	data, err := c.Content.ReadExtent(ctx, extent)
 	return &protocol.Bytes{Data: data}, err
 }

@@ -35,7 +35,9 @@ type RetainedPage struct {
 // they are those of all keys below it.
 func ListRetainedCopies(ctx context.Context, client *bucket.Client, source, cursor string) (*RetainedPage, error) {
 	keys := keymap.MakeRetainedKeys(source, getKeyLimit(client))
-	query := bucket.ListRequest{Prefix: keys.ListingPrefix, Delimiter: "/", ContinuationToken: cursor, Limit: pageLength}
+	query := bucket.ListRequest{
+		Prefix: keys.ListingPrefix, Delimiter: "/", ContinuationToken: cursor, Limit: pageLength,
+	}
 	isSelected := keys.Contains
 	if source == "" || strings.HasSuffix(source, "/") {
 		query.Prefix, query.Delimiter = keymap.RetainedPrefix+source, ""

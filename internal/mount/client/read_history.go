@@ -94,7 +94,9 @@ func (h *Handle) RecordRead(thread process.Thread, start, end uint64, fillsPages
 	revision := protocol.FileRevision{Inode: h.file.Ref.Inode, Revision: base.Revision}
 	h.file.mutex.Unlock()
 	if isNew {
-		isCertain := func() bool { return !isOwnAppend && (!fillsPages || !h.state.IsWritable() || thread.IsCallingRead()) }
+		isCertain := func() bool {
+			return !isOwnAppend && (!fillsPages || !h.state.IsWritable() || thread.IsCallingRead())
+		}
 		for _, reader := range slices.Compact([]process.Thread{h.opener, cmp.Or(thread.GetProcess(), h.opener)}) {
 			h.recordBaseRead(reader, isCertain)
 		}

@@ -11,7 +11,7 @@ import (
 // MarkLocal records that this host has removed the last name of f.
 func (f *File) MarkLocal() { f.isLocal, f.IsUnlinked = true, true }
 
-// MarkSeparated records that the name which h opened no longer has its file, and that this host removes another name of it.
+// MarkSeparated records that this host removes the file of h, which has lost the name that h opened.
 func (h *Handle) MarkSeparated() { h.isSeparated = true }
 
 // IsSeparated reports whether MarkSeparated was called.

@@ -12,8 +12,8 @@ func (h *Handle) SetWrittenByRemover(isWrittenByRemover bool) {
 
 func (h *Handle) needsRetention() bool { return h.IsLocal() && h.HasWrites() && !h.isWrittenByRemover }
 
-// NewRetentionRequest returns the request that must precede SaveLocally, or nil. It has the content of h. It has only the
-// new bytes of an append, or of an extension of an earlier copy, so that the copies of a log do not repeat its lines.
+// NewRetentionRequest returns the request that must precede SaveLocally, or nil. It has the content of h. After an
+// append, or an extension of an earlier copy, it has only the new bytes, so that the copies of a log repeat no line.
 func (h *Handle) NewRetentionRequest() *protocol.SaveRequest {
 	if !h.needsRetention() || !h.NeedsSave() {
 		return nil

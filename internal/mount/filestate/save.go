@@ -9,7 +9,8 @@ import (
 
 // NeedsSave reports whether h has changes that may be published, and that anyone else could read or has raced with.
 func (h *Handle) NeedsSave() bool {
-	isShared := !h.IsLocal() || h.needsRetention() || len(h.file.handles) > 1 || h.conflictCopy != nil || h.file.Newest.Revision > h.base.Stat.Revision
+	isShared := !h.IsLocal() || h.needsRetention() || len(h.file.handles) > 1 ||
+		h.conflictCopy != nil || h.file.Newest.Revision > h.base.Stat.Revision
 	return isShared && (h.condition == usable && h.IsDirty() || h.condition == interrupted && h.HasWrites())
 }
 

@@ -242,7 +242,8 @@ func (fs *fileSystem) addDescription(target *node, handle *client.Handle, watch 
 		watch.hasChanged.Store(true)
 	}
 	// Each direct read and write is a request, which can advance the handle. Cached O_SYNC writes are followed by one FSYNC, however large.
-	prefersDirect := writes && flags&syscall.O_DSYNC == 0 || !writes && (target.hasChanged() || handle.NeedsExactReads())
+	prefersDirect := writes && flags&syscall.O_DSYNC == 0 ||
+		!writes && (target.hasChanged() || handle.NeedsExactReads())
 	canMapDirect := flags&syscall.O_ACCMODE == syscall.O_WRONLY || fs.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 	appends := writes && flags&syscall.O_APPEND != 0 // The kernel splits a cached write at a page boundary.
 	needsDirect := appends || handle != target.handle || failpoint.IsDisabled(failpoint.SnapshotReads)

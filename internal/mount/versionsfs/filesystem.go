@@ -90,7 +90,9 @@ func (fs *fileSystem) makeHistory(key *nodeKey, header *fuse.InHeader) protocol.
 }
 
 // Lookup finds a history under every name, so that it reveals nothing about the files of other users.
-func (fs *fileSystem) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+func (fs *fileSystem) Lookup(
+	cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut,
+) fuse.Status {
 	if !isOwnNode(header.NodeId) {
 		code := fs.RawFileSystem.Lookup(cancel, header, name, out)
 		if name != protocol.VersionsDirectoryName || code != fuse.ENOENT && (!code.Ok() || out.NodeId != 0) {
@@ -106,7 +108,8 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name
 		key.fileName = name
 		return fs.fillEntry(key, out)
 	}
-	version, err := fs.config.Gateway.FindVersion(&protocol.VersionRequest{History: fs.makeHistory(&key, header), Name: name})
+	request := &protocol.VersionRequest{History: fs.makeHistory(&key, header), Name: name}
+	version, err := fs.config.Gateway.FindVersion(request)
 	if err != nil {
 		return fs.config.ConvertError(err)
 	}

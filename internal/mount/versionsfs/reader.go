@@ -34,7 +34,8 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, input *fuse.OpenIn, out *fuse
 	}
 	key := fs.getKey(input.NodeId)
 	opened := &reader{size: key.version.Size}
-	opened.request.Version = protocol.VersionRequest{History: fs.makeHistory(&key, &input.InHeader), Name: key.version.Name}
+	history := fs.makeHistory(&key, &input.InHeader)
+	opened.request.Version = protocol.VersionRequest{History: history, Name: key.version.Name}
 	opened.request.ETag = key.version.ETag
 	_, err := fs.config.Gateway.ReadVersion(&opened.request)
 	if err != nil {

@@ -153,7 +153,9 @@ func (r *stateReader) readVersions(ctx context.Context, bucket *s3client.Client)
 	return versionsByKey, group.Wait()
 }
 
-func (r *stateReader) readContent(ctx context.Context, bucket *s3client.Client, key string, version *history.Version) error {
+func (r *stateReader) readContent(
+	ctx context.Context, bucket *s3client.Client, key string, version *history.Version,
+) error {
 	cacheKey := [2]string{bucket.Prefix + key, version.ID}
 	if content, isCached := r.contentByVersion.Load(cacheKey); isCached {
 		version.Content = content.(payload.Content)

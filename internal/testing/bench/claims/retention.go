@@ -35,7 +35,8 @@ func (r *unreadRemovals) recordUnlink(file newFile, mount string) {
 // listRemovalChecks returns a check for each of g.unreadRemovals.
 func (g *generator) listRemovalChecks() (checks []finalCheck) {
 	for _, file := range g.unreadRemovals.files {
-		checks = append(checks, finalCheck{g.getNewFileKey(file), func(e *execution) error { return e.checkRemovedFile(file) }})
+		compare := func(e *execution) error { return e.checkRemovedFile(file) }
+		checks = append(checks, finalCheck{g.getNewFileKey(file), compare})
 	}
 	return checks
 }
@@ -44,7 +45,8 @@ func (g *generator) listRemovalChecks() (checks []finalCheck) {
 func (e *execution) checkRemovedFile(file newFile) error {
 	key := e.getNewFileKey(file)
 	versions, _, err := e.objects.ListHistory(e.ctx, key, "", 2)
-	if err != nil || slices.ContainsFunc(versions, func(version bucket.Version) bool { return !version.IsDeleteMarker }) {
+	hasContent := func(version bucket.Version) bool { return !version.IsDeleteMarker }
+	if err != nil || slices.ContainsFunc(versions, hasContent) {
 		return err
 	}
 	prefix := keymap.MakeRetainedKeys(key, keymap.MaxKeyBytes-len(e.objects.GetPrefix())).ListingPrefix

@@ -20,7 +20,8 @@ func TestUnreadFileThatWasUnlinkedNeedsAVersionOrARetainedCopy(t *testing.T) {
 	require.NoError(t, err)
 	defer objects.Close()
 	g := &generator{
-		history: newHistory(1<<runIDShift, 1, 1), results: newResults(newTestConfig()), directories: []string{intakeDirectory},
+		history: newHistory(1<<runIDShift, 1, 1), results: newResults(newTestConfig()),
+		directories: []string{intakeDirectory},
 	}
 	e := &execution{generator: g, ctx: t.Context(), objects: objects}
 	putDocument := func(key string, sequence uint64) {

@@ -24,7 +24,8 @@ func (c *checker) checkErrors() {
 		case operation.Side != history.File || operation.IsAcknowledged() && !operation.HasMappingFailed || operation.IsKilled || operation.IsHostLockless:
 		case operation.IsErrorDefinite:
 			c.reportViolation(MonotonicReads, listOperations(operation), "a call on %s returned an errno that no client's change explains", operation.Path)
-		case operation.Return-operation.Call < c.MountTimeout && !c.canFaultFail(operation) && !c.canBeLostEdit(operation):
+		case operation.Return-operation.Call < c.MountTimeout &&
+			!c.canFaultFail(operation) && !c.canBeLostEdit(operation):
 			c.reportViolation(Availability, listOperations(operation), "a call on %s failed without a fault that explains it", operation.Path)
 		}
 	}

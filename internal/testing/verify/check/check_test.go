@@ -232,7 +232,9 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addVersion(racePath, 3)
 			b.addVersion(copyPath, 2)
 		}},
-		{"own host unlinks unsaved writes", racePath, Durability, func(b *builder) { b.addSaveAfterUnlink("h0/remover") }},
+		{"own host unlinks unsaved writes", racePath, Durability, func(b *builder) {
+			b.addSaveAfterUnlink("h0/remover")
+		}},
 		{"another host unlinks unsaved writes", racePath, Durability, func(b *builder) { b.addSaveAfterUnlink("h1/remover") }},
 		{"killed writer leaves a conflict copy", racePath, "", func(b *builder) {
 			b.addKilledWrite()

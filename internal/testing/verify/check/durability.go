@@ -15,7 +15,9 @@ func (c *checker) checkAcknowledgedWrites(document *document) {
 			continue
 		}
 		c.countCheck(Durability)
-		isReplacement := func(mutation *history.Operation) bool { return c.canReplaceOnMount(document, mutation, write) }
+		isReplacement := func(mutation *history.Operation) bool {
+			return c.canReplaceOnMount(document, mutation, write)
+		}
 		isRetained := c.isRetained(document, write)
 		if c.isInFinalState(document, write) || isRetained && c.canBeRetained(document, write) ||
 			slices.ContainsFunc(document.mutations[index+1:], isReplacement) ||
@@ -55,7 +57,9 @@ func (c *checker) checkLocklessWrites() {
 func (c *checker) isInFinalState(document *document, write *history.Operation) bool {
 	return slices.ContainsFunc(c.finalPaths[write.Value], func(path string) bool {
 		return path == write.Path || isCopyOfWrite(document, path, write) ||
-			slices.ContainsFunc(document.mutations, func(save *history.Operation) bool { return isAbandonedBackup(path, save) })
+			slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
+				return isAbandonedBackup(path, save)
+			})
 	})
 }
 

@@ -70,10 +70,11 @@ func hasOtherOpen(document *document, save *history.Operation) bool {
 // isAfterLastRead reports whether write is an upload that began after the last read by the process of save.
 func isAfterLastRead(document *document, write, save *history.Operation) bool {
 	read := document.findLastRead(save)
-	return write.Side == history.Object && read != nil && read.IsAcknowledged() && read.Value > 0 && read.Return < write.Call
+	return write.Side == history.Object && read != nil && read.IsAcknowledged() &&
+		read.Value > 0 && read.Return < write.Call
 }
 
-// canOutlastRaceWindow reports whether mutation can have taken effect after the window of a PUT of size that starts at start.
+// canOutlastRaceWindow reports whether mutation can have followed the window from start of a PUT of size.
 func (c *checker) canOutlastRaceWindow(start time.Duration, mutation *history.Operation, size int) bool {
 	end := mutation.GetCompletion()
 	if end == history.Never { // It cannot have followed the reading of the final state.

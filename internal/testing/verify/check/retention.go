@@ -69,7 +69,8 @@ func mayHaveRead(document *document, mutation, write *history.Operation) bool {
 		if read.Client != mutation.Client || read.Call >= mutation.Call || read.Method == history.List {
 			return false
 		}
-		hasUnknownValue := !read.IsAcknowledged() && (read.Kind == history.Read || read.IsEditInPlace() && read.Base <= 0)
+		hasUnknownValue := !read.IsAcknowledged() &&
+			(read.Kind == history.Read || read.IsEditInPlace() && read.Base <= 0)
 		return read.Kind == history.Read && read.Value == write.Value || read.Base == write.Value ||
 			hasUnknownValue && read.Return > write.Call
 	}

@@ -216,7 +216,9 @@ func TestRetainedCopyIsNoAnswerToACertainRace(t *testing.T) {
 }
 
 func TestRetainedCopyMustBeOneWholeWrite(t *testing.T) {
-	for _, content := range []payload.Content{{}, {Writes: []payload.WriteID{9}}, {Writes: []payload.WriteID{1}, Defect: "mixed"}} {
+	for _, content := range []payload.Content{
+		{}, {Writes: []payload.WriteID{9}}, {Writes: []payload.WriteID{1}, Defect: "mixed"},
+	} {
 		b := newBuilder(retentionPath)
 		b.addPut(1)
 		b.Final.Retained = map[string]payload.Content{retentionCopyPath: content}
