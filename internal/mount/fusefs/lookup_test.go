@@ -7,10 +7,12 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/mount/client"
 )
 
 func TestLookupKeepsCachedPagesUntilItFindsNewerContent(t *testing.T) {
-	fs, location := &fileSystem{}, model.Location{Directory: model.RootDirectory, Name: "file"}
+	fs := &fileSystem{client: &client.Client{}}
+	location := model.Location{Directory: model.RootDirectory, Name: "file"}
 	fs.addRoot(model.RootRef.Location, &model.Stat{Inode: model.RootDirectory, Kind: model.KindDirectory})
 	lookupFile := func(inode model.InodeID, revision model.Revision) *node {
 		return fs.selectNode(location, &model.Stat{Inode: inode, Kind: model.KindFile, Revision: revision}, 0, false)

@@ -95,6 +95,15 @@ func TestVariantsOfRacesKeepTheConflictRule(t *testing.T) {
 	require.Positive(t, report.CheckCounts[check.Durability])
 }
 
+func TestLateRenamesKeepTheConflictRule(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig(t, 1, "none")
+	config.Workloads, config.Duration = []string{"late-rename"}, 3*time.Second
+	report := Run(t.Context(), config)
+	require.True(t, report.IsSuccessful(), formatReport(report))
+	require.Positive(t, report.RetainedCopies)
+}
+
 func TestBuildWithoutSafetyMechanismIsCaught(t *testing.T) {
 	t.Parallel()
 	// A seed fixes the faults but not the timing, so detection by one run is likely but not certain.

@@ -25,7 +25,8 @@ func (c *checker) checkConflictCopies() {
 		loser := c.writes[content.Writes[0]]
 		document := c.documentsByName[loser.Document]
 		evidence := append(listOperations(loser), c.getLastMutations(document.name)...)
-		isNeedlessSave := loser.Side == history.File && !loser.IsKilled && !hasRace(document, loser)
+		isNeedlessSave := loser.Side == history.File && !loser.IsKilled &&
+			(!hasRace(document, loser) || c.hasOnlyLateUploads(document, loser))
 		isNeedlessUpload := loser.Side == history.Object && !c.canOverlapExport(loser) && !canLoseToSave(document, loser)
 		switch {
 		case document.workload == history.Locked || document.workload == history.Ranges || document.workload == history.Database:

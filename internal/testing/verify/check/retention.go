@@ -55,6 +55,20 @@ func (c *checker) isCertainRace(document *document, upload, mutation *history.Op
 	return mutation.Kind == history.Write && mutation.Acquired < upload.Call && upload.GetCompletion() < end
 }
 
+// hasOnlyLateUploads reports whether each mutation that overlaps the temporary file of save is an upload that began
+// after its lifetime, and was imported before its rename. The file must then take the name. A fault can hide that order.
+func (c *checker) hasOnlyLateUploads(document *document, save *history.Operation) bool {
+	const storeTimeMargin = 2 * time.Second // The store's timestamps and its clock have whole seconds.
+	if save.Method != history.Replace || len(c.Faults) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(document.mutations, func(other *history.Operation) bool {
+		isLate := other.Side == history.Object && other.Call > save.SaveReturn+temporaryFileLifetime+storeTimeMargin &&
+			isVisibleOnMount(document, other, save.RenameCall)
+		return other != save && !isLate && !isVisibleOnMount(document, other, save.Call)
+	})
+}
+
 // canForgetRead reports whether the mount can have restarted between read and mutation.
 func (c *checker) canForgetRead(read, mutation *history.Operation) bool {
 	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {

@@ -23,9 +23,12 @@ func (b *builder) addRetainedCopy(value payload.WriteID) {
 // addLateRename adds PUT 1, and temporary file 2 whose rename follows PUT 3. That lands delay after the save.
 func (b *builder) addLateRename(delay time.Duration) {
 	b.addPut(1)
+	b.addRead(history.File, 1)
 	save := b.addSave(history.Replace, 2, 0)
+	save.SaveReturn = b.now
 	b.now += delay
 	b.addPut(3)
+	b.addRead(history.File, 3).Client = "h1/reader"
 	save.RenameCall, save.Return = b.now+1, b.now+2
 }
 
@@ -212,6 +215,15 @@ func TestRetainedCopyIsNoAnswerToACertainRace(t *testing.T) {
 			build(b)
 			requireViolations(t, b, ConflictRule)
 		})
+	}
+}
+
+func TestTemporaryFileLosesOnlyToAPutWithinItsLifetime(t *testing.T) {
+	for delay, expected := range map[time.Duration]Promise{7 * time.Second: "", 13 * time.Second: ConflictRule} {
+		b := newBuilder(retentionPath)
+		b.addLateRename(delay)
+		b.addVersion(retentionCopyPath, 2)
+		requireViolations(t, b, expected)
 	}
 }
 

@@ -133,7 +133,8 @@ type Operation struct {
 	// SaveCall is when the call that publishes a file write began. For a lock it is when the last
 	// successful save under it began, which proves that the lease had not expired by then.
 	SaveCall time.Duration `json:"save_call,omitempty"`
-	// RenameCall is when the rename of a temporary file began.
+	// SaveReturn is when the save of a temporary file had returned, and RenameCall when its rename began.
+	SaveReturn time.Duration `json:"save_return,omitempty"`
 	RenameCall time.Duration `json:"rename_call,omitempty"`
 	Return     time.Duration `json:"return"`
 	// Deadline is when the lock of a failed write had passed on, or when a lost edit returned. The checks derive it.

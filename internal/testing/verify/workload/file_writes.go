@@ -42,6 +42,10 @@ func (c *fileClient) writeDocument(target target, method history.Method, beforeS
 	}
 	saveFile := func() error { return c.saveFile(write, path, data, beforeSave) }
 	renameFile := func() error {
+		write.SaveReturn = c.recorder.Now()
+		if target.variant.beforeRename != nil {
+			target.variant.beforeRename()
+		}
 		if copier := target.variant.temporaryCopier; copier != nil && !c.copyInPlace(copier, path) {
 			// The copy can still land, so the file keeps its name and becomes a document of its own.
 			write.Method, write.Document, write.Path, write.TemporaryDirectory = history.Create, path, path, ""

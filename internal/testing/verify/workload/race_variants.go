@@ -10,6 +10,7 @@ import (
 
 const (
 	raceVariantsName = "race-variants"
+	lateRenameName   = "late-rename"
 	// multipartExportSize exceeds the largest file that a gateway exports with one PUT.
 	multipartExportSize = 8<<20 + 1
 )
@@ -28,6 +29,26 @@ func (g *clientGroup) runRaceVariant() {
 	g.runRace(scenario)
 }
 
+// runLateRename lets a PUT land delay after the save of a temporary file, and renames that once the mount shows the PUT.
+func (g *clientGroup) runLateRename(delay time.Duration) {
+	target := newTarget(g.allocatePath(history.Race))
+	target.temporaryDirectory = chooseElement(g.files[0].random, "", "race")
+	g.runMutation(1, fileCreation, target, func() {})
+	delayed := target
+	delayed.variant.beforeRename = func() {
+		time.Sleep(delay)
+		g.waitUntilVisible(target, g.runMutation(1, objectPut, target, func() {}))
+	}
+	g.files[0].writeDocument(delayed, history.Replace, func() {})
+}
+
+// addLateRenames adds a loop for each side of the 10 s for which a saved temporary file races with a PUT.
+func (w *Workload) addLateRenames(host int, name string) {
+	for _, delay := range []time.Duration{6 * time.Second, 13 * time.Second} {
+		w.addGroupLoop(host, name, func(g *clientGroup) { g.runLateRename(delay) })
+	}
+}
+
 // raceVariant modifies the writes of one race.
 type raceVariant struct {
 	// keepsMetadata gives each PUT the user metadata of a version that its client has read.
@@ -38,6 +59,8 @@ type raceVariant struct {
 	temporaryCopier *s3client.Client
 	// fileSize, if not 0, is the size of each file write.
 	fileSize int
+	// beforeRename, if not nil, runs between the save of a temporary file and its rename.
+	beforeRename func()
 }
 
 // copyInPlace copies the object at path onto itself, and reports whether the mount has imported that within visibilityTimeout.

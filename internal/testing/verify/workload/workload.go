@@ -90,6 +90,8 @@ var loopsByName = map[string]func(w *Workload, host int, name string){
 	"tree":           func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
 	raceVariantsName: func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runRaceVariant) },
 
+	lateRenameName: (*Workload).addLateRenames,
+
 	largeTreeName: (*Workload).addLargeTree,
 	"idle":        (*Workload).addIdleHandles,
 	"listing":     func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runListing) },
@@ -133,7 +135,9 @@ func ListNames() []string {
 
 // ListDefaultNames omits the workloads that multiply the time or the disk use of a run.
 func ListDefaultNames() []string {
-	return slices.DeleteFunc(ListNames(), func(name string) bool { return name == largeTreeName || name == raceVariantsName })
+	return slices.DeleteFunc(ListNames(), func(name string) bool {
+		return name == largeTreeName || name == raceVariantsName || name == lateRenameName
+	})
 }
 
 // Start starts the client processes and creates the initial files.
