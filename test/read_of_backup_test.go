@@ -2,7 +2,10 @@ package test
 
 import (
 	"errors"
+	"net/http"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,4 +74,33 @@ func TestStaleReaderThatOverwritesUnexportedLinkKeepsThePut(t *testing.T) {
 	require.NoError(t, os.Link(f.hosts[0].directory+"/doc", f.hosts[0].directory+"/link"))
 	require.NoError(t, editor.WriteFile("link", []byte("edit")))
 	require.Equal(t, "edit\nedit\nobject", f.hosts[0].runScript("grep -h . * | sort"))
+}
+
+// The PUT is imported after the kernel's lookup of the source, while the rename checks the bucket for a delete.
+func TestStaleReaderWhoseRenameOverlapsTheImportKeepsThePutOnce(t *testing.T) {
+	f, proxy := startProxiedCluster(t)
+	editor := f.startProcess(0)
+	f.importObject("doc", "base")
+	editor.requireContent("doc", "base")
+	f.waitForMeasuredFeed()
+	isChecking, isImported, renameErrors := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	var isDelayed atomic.Bool
+	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if isRequestTo(request, http.MethodHead, "doc") && !isDelayed.Swap(true) {
+			close(isChecking)
+			<-isImported
+		}
+		proxy.store.ServeHTTP(writer, request)
+	})
+	finishImport := sync.OnceFunc(func() { close(isImported) })
+	defer finishImport()
+	go func() { renameErrors <- editor.Rename("doc", "backup") }()
+	<-isChecking
+	f.putObject("doc", "object")
+	f.runTool("sync", f.directory+"/doc")
+	finishImport()
+	require.NoError(t, <-renameErrors)
+	editor.writeFile("doc", "edit")
+	require.NoError(t, editor.Unlink("backup"))
+	require.NoError(t, f.syncAndCompare(tree{"doc": "edit", "doc.conflict": "object"}))
 }

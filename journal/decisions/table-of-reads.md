@@ -38,6 +38,9 @@ The Bloom filter and the log are gone, because a forgotten read now costs a reta
 **A wrong first attempt** counted an inherited descriptor as a read, as the old history did. A test in which Python held a file open and ran `rm` lost the save:
 the child closes its inherited descriptors at `execve`, which the mount sees as a close after a possible read.
 
+**A second mistake** was to drop the rule that a replaced backup needs no second copy, on the assumption that the last lookup of the name shows its import.
+`verify` found a PUT kept twice within minutes: the import had landed between the kernel's lookup and the rename. The table now takes the revision from the rename's reply.
+
 ### Saves of a file that another process has removed
 
 | Option | Result |

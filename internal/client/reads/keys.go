@@ -20,6 +20,8 @@ const (
 	kindReadRevision                  // inode: the revision that was last read. It follows renames and links.
 	kindKnownRevision                 // inode: the revision of protocol.LastRead.Known
 	kindSuspicion                     // inode: 1 if its last read has Read.IsSuspected
+	kindMovedInode                    // location: the inode that the actor has renamed away from it, or 0
+	kindMovedRevision                 // the same: the revision of that inode at the rename
 	kindFormerLocation                // inode that the actor has renamed: the key of the source's location
 	kindFormerPath                    // the same: the source's path
 	kindFormerIndex                   // the same: the source's import index
@@ -40,6 +42,10 @@ func makeInodeKey(kind keyKind, inode model.InodeID) key { return makeKey(kind, 
 
 func makeLocationKey(location model.Location) key {
 	return makeKey(kindLocation, uint64(location.Directory), location.Name)
+}
+
+func makeMovedKey(kind keyKind, location model.Location) key {
+	return makeKey(kind, uint64(location.Directory), location.Name)
 }
 
 func makeAncestorKey(directory Path) key { return makeKey(kindAncestor, uint64(directory), "") }

@@ -142,3 +142,34 @@ func (t *Table) RecordPreservedImport(actor Actor, stat *model.Stat) {
 	defer t.mutex.Unlock()
 	t.raiseValue(actor, makeInodeKey(kindReadRevision, stat.Inode), uint64(stat.ImportRevision))
 }
+
+// RecordBackup follows a rename by actor from source. moved is the gateway's reply, which can show an import that the
+// lookup of source has missed.
+func (t *Table) RecordBackup(actor Actor, source model.Location, moved *model.Stat) {
+	if moved.ImportRevision == 0 {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.setValue(actor, makeMovedKey(kindMovedInode, source), uint64(moved.Inode))
+	t.setValue(actor, makeMovedKey(kindMovedRevision, source), uint64(moved.ImportRevision))
+}
+
+// RecordSuccessor follows a request of actor with read that has put the inode successor at location. It is
+// RecordPreservedImport for the file of the last RecordBackup of that location.
+func (t *Table) RecordSuccessor(actor Actor, location model.Location, read *protocol.LastRead, successor model.InodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entries := t.actors[actor]
+	backup, _ := entries.getValue(makeMovedKey(kindMovedInode, location))
+	if backup == 0 {
+		return
+	}
+	importRevision, _ := entries.getValue(makeMovedKey(kindMovedRevision, location))
+	readKey := makeInodeKey(kindReadRevision, model.InodeID(backup))
+	_, hasRead := entries.getValue(readKey)
+	if hasRead && read.Exists && model.InodeID(backup) != successor {
+		t.raiseValue(actor, readKey, importRevision)
+	}
+	t.setValue(actor, makeMovedKey(kindMovedInode, location), 0)
+}

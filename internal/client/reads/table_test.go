@@ -191,3 +191,14 @@ func TestUnlinkIgnoresTheReadOfAnotherFileAtItsPath(t *testing.T) {
 	require.True(t, getLastRead(table, editor, successor).Exists)
 	require.Zero(t, table.GetLastReadForUnlink(editor, &successor.Name, successor.Newest))
 }
+
+func TestImportThatTheSuccessorHasPreservedNeedsNoCopyOfTheBackup(t *testing.T) {
+	table, first := NewTable(DefaultCapacity), makeRead(0)
+	backup := addImport(first)
+	backup.Name.Location.Name, backup.Newest.ImportIndex = "0.bak", 0
+	table.RecordRead(editor, first)
+	table.RecordBackup(editor, first.Name.Location, backup.Newest)
+	require.EqualValues(t, 1, table.GetLastReadForUnlink(editor, &backup.Name, backup.Newest).Revision)
+	table.RecordSuccessor(editor, first.Name.Location, new(getLastRead(table, editor, first)), 500)
+	require.EqualValues(t, 2, table.GetLastReadForUnlink(editor, &backup.Name, backup.Newest).Revision)
+}

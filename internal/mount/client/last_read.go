@@ -80,9 +80,12 @@ func (c *Client) transferStaleRead(thread process.Thread, source model.Location)
 }
 
 // recordFormerName follows the rename by thread of the file that source had with stat, which may be nil.
-func (c *Client) recordFormerName(thread process.Thread, source model.Location, stat *model.Stat) {
+// moved is the gateway's reply.
+func (c *Client) recordFormerName(thread process.Thread, source model.Location, stat, moved *model.Stat) {
+	renamer := reads.Actor(thread.GetProcess())
+	c.reads.RecordBackup(renamer, source, moved)
 	if stat != nil {
-		c.reads.RecordRename(reads.Actor(thread.GetProcess()), c.describeName(source), stat)
+		c.reads.RecordRename(renamer, c.describeName(source), stat)
 	}
 }
 
@@ -91,9 +94,13 @@ func (c *Client) recordFormerName(thread process.Thread, source model.Location, 
 func (c *Client) settleLastRead(
 	thread process.Thread, location model.Location, read protocol.LastRead, reply *protocol.FileReply,
 ) {
-	stat := c.lookups.findLookup(location)
+	if !read.Exists || reply.Location != location || reply.Outcome == protocol.OutcomeConflict {
+		return
+	}
+	actor, stat := reads.Actor(thread.GetProcess()), c.lookups.findLookup(location)
+	c.reads.RecordSuccessor(actor, location, &read, reply.Snapshot.Stat.Inode)
 	wasUnread := stat != nil && stat.Inode == read.Inode && read.Revision < stat.ImportRevision
-	if wasUnread && reply.Location == location && reply.Snapshot.Stat.Inode != read.Inode {
-		c.reads.RecordPreservedImport(reads.Actor(thread.GetProcess()), stat)
+	if wasUnread && reply.Snapshot.Stat.Inode != read.Inode {
+		c.reads.RecordPreservedImport(actor, stat)
 	}
 }

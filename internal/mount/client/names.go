@@ -242,7 +242,7 @@ func (c *Client) RenameEntry(thread process.Thread, request *protocol.RenameRequ
 	}
 	stat := reply.Snapshot.Stat
 	if request.Source != request.Target { // The kernel sends such a request if the two lookups gave different nodes.
-		c.recordFormerName(thread, request.Source, source)
+		c.recordFormerName(thread, request.Source, source, &stat)
 	}
 	c.settleLastRead(thread, request.Target, request.LastRead, reply)
 	c.expireFilesAt(request.Target)
