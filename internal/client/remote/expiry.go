@@ -20,9 +20,6 @@ var (
 		"the process or an ancestor lost a lock or an O_EXCL name, and has not closed its handle")
 )
 
-// HeldLock reports whether l has expired while the host held a lock.
-func (l *Lease) HeldLock() bool { return l.heldLock.Load() }
-
 // GetActive returns the lease that the handles of l use now.
 func (l *Lease) GetActive() *Lease {
 	for next := l.successor.Load(); next != nil && !l.heldLock.Load(); next = l.successor.Load() {

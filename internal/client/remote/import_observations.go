@@ -62,12 +62,6 @@ func (c *Client) RecordCreation(file model.FileRef, startTime time.Duration) {
 	c.imports.creations.addObservation(observation{file.Location, uint64(file.Inode), startTime})
 }
 
-// HasCreation reports whether this host is known to have created file at its location.
-func (c *Client) HasCreation(file model.FileRef) bool {
-	created := c.imports.creations.findObservation(file.Location)
-	return created != nil && model.InodeID(created.value) == file.Inode
-}
-
 // FindEarlierImport returns the protocol.RenameRequest.EarlierImport of a rename.
 func (c *Client) FindEarlierImport(source, target model.Location) (earlier protocol.EarlierImport) {
 	created, imported := c.imports.creations.findObservation(source), c.imports.imports.findObservation(target)

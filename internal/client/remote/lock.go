@@ -121,11 +121,3 @@ func WithInterrupt(parent context.Context, interrupt <-chan struct{}) (context.C
 	}()
 	return ctx, func() { cancel(nil) }
 }
-
-// ExplainInterrupt returns the error of a wait under ctx, which WithInterrupt has returned.
-func ExplainInterrupt(ctx context.Context, err error) error {
-	if IsOutcomeUnknown(err) && errors.Is(context.Cause(ctx), ErrInterrupted) {
-		return ErrInterrupted
-	}
-	return err
-}

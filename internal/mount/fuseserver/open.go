@@ -126,10 +126,7 @@ func (s *server) openFile(input *fuse.OpenIn, opened *description, history openH
 
 	options := s.newOpenOptions(opened)
 	options.CheckAccess = func(attributes model.Attributes) error { return s.checkOpenAccess(input, &view, attributes) }
-	options.Entry = history.entry
-	if history.isRetry && history.entry != nil && history.entry.HasExtents {
-		options.Fallback = history.entry.Snapshot
-	}
+	options.Entry, options.Fallback = history.entry, history.fallback
 	if view.file != nil && (isRunAgain || s.isReopen(input, &view, history)) {
 		opened.file, err = view.file.Reopen(newCaller(header, 0), options)
 	} else {

@@ -86,6 +86,8 @@ type openHistory struct {
 	flags uint32
 	// entry is the result of the call's own lookup, or nil.
 	entry *session.Entry
+	// fallback is what the lookup of a retried open has found, however long ago, or nil.
+	fallback *model.Snapshot
 }
 
 // finishOpen ends the call at the request that opens node id.
@@ -97,6 +99,9 @@ func (t *threadState) finishOpen(id uint64) openHistory {
 	// The kernel can refuse an open after its lookup, and the thread's next open need not have one.
 	if t.hasFound(id) && t.open != nil && (history.isRetry || clock.Now()-t.lookupTime < typicalReplyDelay) {
 		history.entry = &t.open.entry
+	}
+	if history.isRetry && history.hasLookup && t.open != nil && t.open.entry.HasExtents {
+		history.fallback = t.open.entry.Snapshot
 	}
 	*t = threadState{}
 	return history
