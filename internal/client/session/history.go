@@ -39,8 +39,10 @@ type recentLookup struct {
 
 // add records that location has the file with stat, or no entry if that is nil.
 func (r *recentLookups) add(location model.Location, stat *model.Stat) {
-	added := recentLookup{stat: stat}
-	if stat == nil {
+	var added recentLookup
+	if stat != nil {
+		added.stat = new(*stat)
+	} else {
 		added, _ = r.find(location)
 		added.isVacant = true
 	}

@@ -57,7 +57,7 @@ func (s *Session) lookupName(
 		return Entry{}, err
 	}
 	entry.Stat = entry.Snapshot.Stat
-	s.lookups.add(location, new(entry.Stat))
+	s.lookups.add(location, &entry.Stat)
 	file := s.inodes[entry.Stat.Inode]
 	if file == nil {
 		return entry, nil

@@ -334,7 +334,9 @@ func (h *openHandle) addFile(start openStart, options *OpenOptions) *File {
 func (s *Session) removeHandle(h *openHandle) {
 	file, isRemoved := h.inode, func(other *openHandle) bool { return other == h }
 	h.freezePreviews()
-	h.dropPendingSave()
+	if !h.turn.isTaken { // Otherwise the call that is sending it drops it.
+		h.dropPendingSave()
+	}
 	h.forgetChanges()
 	h.releaseName()
 	if file.isUnlinked && h.IsAttached() {

@@ -357,7 +357,7 @@ func (h *openHandle) sendPendingSave(ctx context.Context) error {
 	reply, err := fetchUnlocked(s, func() (*protocol.FileReply, error) {
 		return s.remote.SendSave(guarded, pending.lease, *request, planned)
 	})
-	if remote.IsOutcomeUnknown(err) {
+	if remote.IsOutcomeUnknown(err) && h.State() == handle.Saving {
 		request.Unlock = nil // A later attempt must not release a lock that its owner has taken again.
 		return err
 	}
