@@ -67,14 +67,14 @@ func (*fakeFrontEnd) PrecedesSession(ActorID) bool { return false }
 
 // fixture is one directory of a cluster.
 type fixture struct {
-	t         *testing.T
+	t         testing.TB
 	cluster   *devcluster.Cluster
 	directory model.InodeID
 }
 
 var hostCount atomic.Int64
 
-func startCluster(t *testing.T) *devcluster.Cluster {
+func startCluster(t testing.TB) *devcluster.Cluster {
 	return devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1})
 }
 
@@ -90,10 +90,10 @@ func runScenarios(t *testing.T, scenarios map[string]func(*fixture)) {
 	}
 }
 
-func newFixture(t *testing.T, cluster *devcluster.Cluster) *fixture {
+func newFixture(t testing.TB, cluster *devcluster.Cluster) *fixture {
 	f := &fixture{t: t, cluster: cluster, directory: model.RootDirectory}
 	request := &protocol.CreateRequest{
-		Location: model.Location{Directory: f.directory, Name: strings.ReplaceAll(t.Name(), "/", "-")},
+		Location: model.Location{Directory: f.directory, Name: fmt.Sprint("test", hostCount.Add(1))},
 		Kind:     model.KindDirectory, Attributes: model.Attributes{Mode: 0o755},
 	}
 	stat, err := f.addHost().CreateEntry(parent, request)
