@@ -158,11 +158,31 @@ func (s *Session) listGuardFiles(h *openHandle) (files []model.InodeID) {
 		return s.listLockedFiles(h.listAuthors(), h.inode)
 	}
 	for index, writer := range h.listAuthors() {
-		locked := s.listLockedFiles(s.listLineage(writer), h.inode)
+		locked := slices.Concat(s.listLockedFiles(s.listLineage(writer), h.inode), s.listOrphanedLockFiles(writer, h.inode))
 		if index == 0 {
 			files = locked
 		}
 		files = slices.DeleteFunc(files, func(file model.InodeID) bool { return !slices.Contains(locked, file) })
+	}
+	return files[:min(len(files), model.MaxGuardCount)]
+}
+
+// listOrphanedLockFiles returns the files other than except whose exclusive lock has outlasted the descriptor of its
+// opener, and that id can have inherited. Its ancestors may no longer show that. It can release the mutex.
+func (s *Session) listOrphanedLockFiles(id ActorID, except *inode) (files []model.InodeID) {
+	var claims []Claim
+	for held := range s.orphanedHolders {
+		if len(claims) == model.MaxGuardCount {
+			break
+		}
+		if held.inode != except && held.isExclusive() && !held.isClosed {
+			claims = append(claims, held.claim)
+		}
+	}
+	for _, claim := range claims {
+		if s.ask(func() bool { return s.frontEnd.MayActFor(id, claim) }, false) {
+			files = append(files, claim.Inode)
+		}
 	}
 	return files
 }

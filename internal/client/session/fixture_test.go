@@ -37,13 +37,14 @@ var (
 	forEditing   = OpenOptions{Write: true}
 	forRewriting = OpenOptions{Write: true, Truncate: true}
 
-	// The child descends from the parent, and the stranger from neither.
+	// The child descends from the parent, and the stranger from neither. The orphan no longer has its parent.
 	parent   = Caller{Actor: 1, Task: 1, LockOwner: 1}
 	child    = Caller{Actor: 2, Task: 2, LockOwner: 2}
 	stranger = Caller{Actor: 3, Task: 3, LockOwner: 3}
+	orphan   = Caller{Actor: 4, Task: 4, LockOwner: 4}
 )
 
-// fakeFrontEnd knows the three callers of the tests.
+// fakeFrontEnd knows the callers of the tests.
 type fakeFrontEnd struct{ killed sync.Map }
 
 func (*fakeFrontEnd) ListAncestors(id ActorID) []ActorID {
@@ -59,7 +60,7 @@ func (f *fakeFrontEnd) IsKilled(caller Caller) bool {
 }
 
 func (*fakeFrontEnd) MayActFor(id ActorID, claim Claim) bool {
-	return id == claim.Opener || id == child.Actor && claim.Opener == parent.Actor
+	return id == claim.Opener || (id == child.Actor || id == orphan.Actor) && claim.Opener == parent.Actor
 }
 
 func (*fakeFrontEnd) HasEnded(ActorID) bool        { return false }
@@ -139,7 +140,7 @@ func (h *host) closeAndCheckTables() {
 		defer h.mutex.Unlock()
 		counts := []int{
 			len(h.inodes), len(h.actors), len(h.tasks), h.holderCount, len(h.dirty), len(h.closing), len(h.unwarned),
-			len(h.exclusiveCreators), len(h.lostClaims), len(h.jobs),
+			len(h.exclusiveCreators), len(h.orphanedHolders), len(h.lostClaims), len(h.jobs),
 			h.buffers.allocatedBytes, h.buffers.writtenBytes, h.buffers.baseBytes, h.buffers.owners.Len(),
 		}
 		assert.Equal(t, make([]int, len(counts)), counts)

@@ -123,6 +123,7 @@ func (s *Session) updateClaim(held *holder) {
 	held.claim = Claim{}
 	if previous.ID != 0 {
 		s.holderCount--
+		delete(s.orphanedHolders, held)
 		for _, id := range []ActorID{previous.Opener, previous.Locker} {
 			delete(s.addActor(id).holders, held)
 		}

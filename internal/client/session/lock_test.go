@@ -21,6 +21,7 @@ func TestLocks(t *testing.T) {
 	runScenarios(t, map[string]func(*fixture){
 		"holders count without a lost update":            checkLockedCounter,
 		"lock on another file advances and saves":        checkGuardedFile,
+		"inherited lock guards the edits of an orphan":   checkOrphanedGuard,
 		"unlock of another file publishes no rewrite":    checkRewriteUnderLock,
 		"waiting flock upgrade gives up the shared lock": checkFlockUpgrade,
 		"concurrent calls of one owner leave one state":  checkConcurrentOwner,
@@ -76,6 +77,24 @@ func checkGuardedFile(f *fixture) {
 	local.write(parent, data, 1, "2")
 	require.NoError(f.t, data.Sync(parent))
 	other.setLock(parent, otherIndex, model.LockShared)
+	assert.Equal(f.t, "10", other.read(parent, reader))
+}
+
+func checkOrphanedGuard(f *fixture) {
+	local, other := f.addHost(), f.addHost()
+	local.saveFile("index", "i")
+	local.saveFile("data", "00")
+	reader, index := other.open(parent, "data", forReading), local.open(parent, "index", forReading)
+	assert.Equal(f.t, "00", other.read(parent, reader))
+	lock := model.Lock{Owner: 100, Flock: true, Mode: model.LockExclusive, End: model.LockEnd}
+	require.NoError(f.t, index.SetLock(parent, lock, blocking))
+	require.NoError(f.t, index.Flush(parent, FlushOptions{}))
+	data := local.open(orphan, "data", forEditing)
+	local.write(orphan, data, 0, "1")
+	require.NoError(f.t, data.Flush(orphan, FlushOptions{}))
+	index.Close()
+
+	require.NoError(f.t, other.open(parent, "index", forReading).SetLock(parent, lock, blocking))
 	assert.Equal(f.t, "10", other.read(parent, reader))
 }
 

@@ -50,7 +50,8 @@ type FrontEnd interface {
 	// IsKilled reports whether the caller's actor is ending without having finished its work. Task is set if that
 	// task is closing the file. It is asked before a save that would replace bytes, unless the writer wants that save.
 	IsKilled(caller Caller) bool
-	// MayActFor reports whether actor can be the holder of claim or a descendant. It is asked only while claim is lost.
+	// MayActFor reports whether actor can be the holder of claim or a descendant. It is asked only while claim is
+	// lost, or has outlasted the descriptor of its opener.
 	MayActFor(actor ActorID, claim Claim) bool
 	// HasEnded reports whether the Session can forget what actor has read.
 	HasEnded(actor ActorID) bool
@@ -77,6 +78,8 @@ type Session struct {
 	lockSequence uint64
 	// holderCount is the number of holders that have a lock.
 	holderCount int
+	// orphanedHolders holds those that still have it after their opener has closed a descriptor of its File.
+	orphanedHolders set[*holder]
 	// dirty holds the handles with unsaved changes.
 	dirty set[*openHandle]
 	// closing holds those that a close has left unsaved, with the lockSequence of that time.

@@ -257,6 +257,9 @@ func (f *File) prepareLockRelease(caller Caller) {
 	for _, held := range file.holders {
 		if len(held.ranges) > 0 && (held.file == f || held.holderKey == holderKey{owner: caller.LockOwner}) {
 			held.killedCloser = 0
+			if held.file == f && held.owner != caller.LockOwner && held.claim.Opener == caller.Actor {
+				s.orphanedHolders.add(held)
+			}
 			ended = append(ended, held)
 			drafts = append(drafts, f.planRelease(caller, held, model.Lock{End: model.LockEnd}).drafts...)
 		}
