@@ -170,18 +170,18 @@ func (s *Session) listGuardFiles(h *openHandle) (files []model.InodeID) {
 // listOrphanedLockFiles returns the files other than except whose exclusive lock has outlasted the descriptor of its
 // opener, and that id can have inherited. Its ancestors may no longer show that. It can release the mutex.
 func (s *Session) listOrphanedLockFiles(id ActorID, except *inode) (files []model.InodeID) {
-	var claims []Claim
+	claimByFile := map[model.InodeID]Claim{}
 	for held := range s.orphanedHolders {
-		if len(claims) == model.MaxGuardCount {
+		if len(claimByFile) == model.MaxGuardCount {
 			break
 		}
 		if held.inode != except && held.isExclusive() && !held.isClosed {
-			claims = append(claims, held.claim)
+			claimByFile[held.inode.Ref.Inode] = held.claim
 		}
 	}
-	for _, claim := range claims {
+	for file, claim := range claimByFile {
 		if s.ask(func() bool { return s.frontEnd.MayActFor(id, claim) }, false) {
-			files = append(files, claim.Inode)
+			files = append(files, file)
 		}
 	}
 	return files

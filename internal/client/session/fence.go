@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -240,15 +241,25 @@ func (s *Session) RecordTimeout(caller Caller) {
 	s.recordTimeout(caller.Actor)
 }
 
-// recordTimeout fails the handles that id has locked. A program can take the error of a call for an answer, such as
-// the absence of a journal, and must then not go on under its lock.
+// recordTimeout fails the locked handles that id has opened or inherited. A program can take the error of a call for an
+// answer, such as the absence of a journal, and must then not go on under its lock. It can release the mutex.
 func (s *Session) recordTimeout(id ActorID) {
-	for held := range cmp.Or(s.actors[id], &actor{}).holders {
-		if held.isClosed {
+	if s.holderCount == 0 {
+		return
+	}
+	lineage, candidates := s.listLineage(id), slices.Collect(maps.Keys(s.orphanedHolders))
+	for _, member := range lineage {
+		candidates = slices.AppendSeq(candidates, maps.Keys(cmp.Or(s.actors[member], &actor{}).holders))
+	}
+	for _, held := range candidates {
+		claim := held.claim
+		isInherited := func() bool { return s.frontEnd.HasDescriptor(id, claim) }
+		isOwn := claim.Locker == id || claim.Opener == id || held.isFlock && s.ask(isInherited, false)
+		if !isOwn || held.isClosed {
 			continue
 		}
 		for _, h := range held.inode.handles {
-			if held.covers(h) || !held.isFlock && h.opener == id {
+			if held.covers(h) || !held.isFlock && slices.Contains(lineage, h.opener) {
 				h.fail(errLockedCallTimedOut)
 			}
 		}

@@ -63,8 +63,9 @@ func (*fakeFrontEnd) MayActFor(id ActorID, claim Claim) bool {
 	return id == claim.Opener || (id == child.Actor || id == orphan.Actor) && claim.Opener == parent.Actor
 }
 
-func (*fakeFrontEnd) HasEnded(ActorID) bool        { return false }
-func (*fakeFrontEnd) PrecedesSession(ActorID) bool { return false }
+func (*fakeFrontEnd) HasDescriptor(id ActorID, _ Claim) bool { return id == child.Actor }
+func (*fakeFrontEnd) HasEnded(ActorID) bool                  { return false }
+func (*fakeFrontEnd) PrecedesSession(ActorID) bool           { return false }
 
 // fixture is one directory of a cluster.
 type fixture struct {

@@ -222,6 +222,9 @@ func (s *Session) getLastReadForUnlink(id ActorID, location model.Location, stat
 func (s *Session) recordReplacement(caller Caller, target *changeTarget, reply *protocol.FileReply) {
 	replaced, read := target.stat, &target.lastRead
 	s.lookups.add(reply.Location, &reply.Snapshot.Stat)
+	if reply.Location == target.location && reply.Outcome != protocol.OutcomeConflict {
+		s.reads.RecordSuccessor(reads.Actor(caller.Actor), target.location, read, reply.Snapshot.Stat.Inode)
+	}
 	if replaced != nil && read.Exists && read.ImportIndex < replaced.ImportIndex &&
 		reply.Location == target.location && reply.Snapshot.Stat.Inode != replaced.Inode {
 		s.reads.RecordPreservedImport(reads.Actor(caller.Actor), replaced)

@@ -19,15 +19,16 @@ import (
 
 func TestLocks(t *testing.T) {
 	runScenarios(t, map[string]func(*fixture){
-		"holders count without a lost update":            checkLockedCounter,
-		"lock on another file advances and saves":        checkGuardedFile,
-		"inherited lock guards the edits of an orphan":   checkOrphanedGuard,
-		"unlock of another file publishes no rewrite":    checkRewriteUnderLock,
-		"waiting flock upgrade gives up the shared lock": checkFlockUpgrade,
-		"concurrent calls of one owner leave one state":  checkConcurrentOwner,
-		"last close releases a flock":                    checkCloseReleasesFlock,
-		"lost lock fences its holder and descendants":    checkFencing,
-		"host without a lock survives its lease":         checkExpiryWithoutLock,
+		"holders count without a lost update":              checkLockedCounter,
+		"lock on another file advances and saves":          checkGuardedFile,
+		"inherited lock guards the edits of an orphan":     checkOrphanedGuard,
+		"any unlock saves the truncation of a shared open": checkSharedUnlock,
+		"unlock of another file publishes no rewrite":      checkRewriteUnderLock,
+		"waiting flock upgrade gives up the shared lock":   checkFlockUpgrade,
+		"concurrent calls of one owner leave one state":    checkConcurrentOwner,
+		"last close releases a flock":                      checkCloseReleasesFlock,
+		"lost lock fences its holder and descendants":      checkFencing,
+		"host without a lock survives its lease":           checkExpiryWithoutLock,
 	})
 }
 
@@ -107,6 +108,17 @@ func checkRewriteUnderLock(f *fixture) {
 	local.write(parent, local.open(parent, "doc", forRewriting), 0, "n")
 	local.setLock(parent, progress, model.LockNone)
 	assert.Equal(f.t, "old", other.readFile("doc"))
+}
+
+func checkSharedUnlock(f *fixture) {
+	local, other := f.addHostWith(func(config *Config) { config.SharesOpens = true }), f.addHost()
+	local.saveFile("index", "i")
+	local.saveFile("queue", "old")
+	index := local.open(parent, "index", forEditing)
+	local.setLock(parent, index, model.LockExclusive)
+	local.open(stranger, "queue", forRewriting)
+	local.setLock(parent, index, model.LockNone)
+	assert.Empty(f.t, other.readFile("queue"))
 }
 
 func checkFlockUpgrade(f *fixture) {
@@ -230,12 +242,18 @@ func TestTimeoutFailsTheLockedHandlesOfItsActor(t *testing.T) {
 	local.saveFile("database", "old")
 	database, unlocked := local.open(parent, "database", forEditing), local.open(stranger, "database", forEditing)
 	local.setLock(parent, database, model.LockExclusive)
+	local.saveFile("inherited", "old")
+	inherited := local.open(parent, "inherited", forEditing)
+	require.NoError(t, inherited.SetLock(parent, makeFlock(parent, model.LockExclusive), blocking))
 
 	f.cluster.Gateways[0].Pause()
-	_, err := local.CreateFile(parent, local.locate("journal"), model.Attributes{}, forEditing)
+	_, err := local.CreateFile(child, local.locate("journal"), model.Attributes{}, forEditing)
 	f.cluster.Gateways[0].Resume()
 	require.True(t, remote.IsOutcomeUnknown(err), "%v", err)
+	require.ErrorIs(t, inherited.WriteAt(child, []byte("new"), 0), errLockedCallTimedOut)
+	f.waitUntil(func() bool { return database.Refresh(parent) == nil }) // A child does not inherit a POSIX lock.
 
+	local.RecordTimeout(parent)
 	require.ErrorIs(t, database.WriteAt(parent, []byte("new"), 0), errLockedCallTimedOut)
 	f.waitUntil(func() bool { return database.SetLock(parent, makeLock(parent, model.LockNone), LockOptions{}) == nil })
 	local.setLock(stranger, unlocked, model.LockExclusive)

@@ -285,6 +285,7 @@ func (s *Session) renameEntry(ctx context.Context, caller Caller, request *proto
 	stat := reply.Snapshot.Stat
 	s.lookups.add(request.Source, nil)
 	s.recordReplacement(caller, target, reply)
+	s.reads.RecordBackup(reads.Actor(caller.Actor), request.Source, &stat)
 	if replaced != nil {
 		s.inodes[replaced.Inode].expireStat()
 	}

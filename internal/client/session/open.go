@@ -52,7 +52,8 @@ func (s *Session) openFile(ctx context.Context, caller Caller, ref model.FileRef
 		return nil, err
 	}
 	file := s.addInode(ref, &base.Stat)
-	h := s.findSharedHandle(file, base)
+	h := s.findSharedHandle(ctx, file, base)
+	file = s.addInode(ref, &base.Stat) // The last close of another handle can have dropped it meanwhile.
 	if h == nil {
 		h = s.addHandle(file, handle.Open(*base, false), start)
 	}
@@ -107,13 +108,18 @@ func (s *Session) fetchBase(ctx context.Context, ref *model.FileRef, options *Op
 	return base, err
 }
 
-// findSharedHandle returns the handle that an open of base joins, or nil.
-func (s *Session) findSharedHandle(file *inode, base *model.Snapshot) *openHandle {
+// findSharedHandle returns the handle that an open of base joins, advanced to that, or nil. It can release the mutex.
+func (s *Session) findSharedHandle(ctx context.Context, file *inode, base *model.Snapshot) *openHandle {
 	if !s.config.SharesOpens {
 		return nil
 	}
-	for _, h := range slices.Backward(file.handles) {
+	for _, h := range slices.Backward(slices.Clone(file.handles)) {
 		if h.canJoin(&base.Stat) {
+			_ = h.advanceFrom(ctx, base, handle.Advance{Cause: handle.BySharedLock}) // After an error it is outdated.
+		}
+	}
+	for _, h := range slices.Backward(file.handles) {
+		if h.canJoin(&base.Stat) && h.Base().Stat.Revision >= base.Stat.Revision {
 			return h
 		}
 	}
@@ -122,9 +128,10 @@ func (s *Session) findSharedHandle(file *inode, base *model.Snapshot) *openHandl
 
 func (h *openHandle) canJoin(newest *model.Stat) bool {
 	isCurrent := h.Copy() == nil && h.Base().Stat.Revision >= newest.Revision
-	// The saves of h and the appends of others are no reason for a second draft.
+	// The saves of h, and the appends and edits in place of other hosts, are no reason for a second draft.
+	isEdited := h.State() == handle.Clean && newest.RewriteRevision <= h.Base().Stat.Revision
 	canFollow := h.State() == handle.Saving && h.Base().Stat.Revision+1 == newest.Revision ||
-		h.CanAdvanceTo(newest, handle.Advance{Cause: handle.ByAppend})
+		h.CanAdvanceTo(newest, byAppend) || isEdited && h.CanAdvanceTo(newest, handle.Advance{Cause: handle.BySharedLock})
 	return h.Failure() == nil && !h.IsExcludedFrom(newest) && (isCurrent || canFollow)
 }
 

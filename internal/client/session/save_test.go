@@ -17,20 +17,21 @@ import (
 
 func TestSaves(t *testing.T) {
 	runScenarios(t, map[string]func(*fixture){
-		"staged draft is invisible until it is published": checkStageAndPublish,
-		"staged draft becomes a copy when its lease ends": checkStagedDraftSurvives,
-		"abandoned rewrite leaves the previous revision":  checkAbandonedRewrite,
-		"killed rewriter leaves the previous revision":    checkKilledRewriter,
-		"close publishes only for a writer":               checkCloseOfNonWriter,
-		"losing edit fails and is kept":                   checkLosingEdit,
-		"sync stages the edit of another handle":          checkSyncOfSibling,
-		"writer follows the save of a descendant":         checkDescendantSave,
-		"never-saved file is visible on its host":         checkPreview,
-		"concurrent appends are whole":                    checkConcurrentAppends,
-		"random writes match a byte slice":                checkRandomWrites,
-		"rename saves the writes of its caller":           checkRenameSaves,
-		"handles of a removed file still share it":        checkRemovedFile,
-		"shared opens have one draft":                     checkSharedOpens,
+		"staged draft is invisible until it is published":  checkStageAndPublish,
+		"staged draft becomes a copy when its lease ends":  checkStagedDraftSurvives,
+		"abandoned rewrite leaves the previous revision":   checkAbandonedRewrite,
+		"killed rewriter leaves the previous revision":     checkKilledRewriter,
+		"close publishes only for a writer":                checkCloseOfNonWriter,
+		"losing edit fails and is kept":                    checkLosingEdit,
+		"sync stages the edit of another handle":           checkSyncOfSibling,
+		"writer follows the save of a descendant":          checkDescendantSave,
+		"never-saved file is visible on its host":          checkPreview,
+		"concurrent appends are whole":                     checkConcurrentAppends,
+		"random writes match a byte slice":                 checkRandomWrites,
+		"rename saves the writes of its caller":            checkRenameSaves,
+		"handles of a removed file still share it":         checkRemovedFile,
+		"shared open joins across an edit of another host": checkSharedOpenAfterEdit,
+		"shared opens have one draft":                      checkSharedOpens,
 	})
 }
 
@@ -240,4 +241,22 @@ func checkSharedOpens(f *fixture) {
 
 	require.NoError(f.t, reader.Sync(stranger))
 	assert.Equal(f.t, "A00B", other.readFile("table"))
+}
+
+func checkSharedOpenAfterEdit(f *fixture) {
+	local, other := f.addHostWith(func(config *Config) { config.SharesOpens = true }), f.addHost()
+	other.saveFile("table", "0000")
+	first := local.open(parent, "table", forEditing)
+	for _, step := range []struct {
+		options  OpenOptions
+		expected string
+		isShared bool
+	}{{forEditing, "E000", true}, {forRewriting, "E", false}} {
+		writer := other.open(parent, "table", step.options)
+		other.write(parent, writer, 0, "E")
+		require.NoError(f.t, writer.Sync(parent))
+		opened := local.open(stranger, "table", forEditing)
+		assert.Equal(f.t, step.expected, local.read(stranger, opened))
+		assert.Equal(f.t, step.isShared, opened.GetHandleID() == first.GetHandleID())
+	}
 }

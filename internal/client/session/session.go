@@ -53,6 +53,8 @@ type FrontEnd interface {
 	// MayActFor reports whether actor can be the holder of claim or a descendant. It is asked only while claim is
 	// lost, or has outlasted the descriptor of its opener.
 	MayActFor(actor ActorID, claim Claim) bool
+	// HasDescriptor reports whether actor has the file of claim open. It is asked only after a timeout.
+	HasDescriptor(actor ActorID, claim Claim) bool
 	// HasEnded reports whether the Session can forget what actor has read.
 	HasEnded(actor ActorID) bool
 	// PrecedesSession reports whether actor can have read files before the Session began.

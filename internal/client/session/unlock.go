@@ -68,7 +68,7 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 	}
 	if s.config.SharesOpens {
 		for h := range s.dirty {
-			if h.HasWrites() || h.authors.firstSequence != 0 {
+			if !h.IsNeverSaved() || !h.IsEmptied() { // A bare create would reach the bucket as an empty placeholder.
 				add(h, false)
 			}
 		}

@@ -80,6 +80,11 @@ func (*Processes) MayActFor(actor session.ActorID, claim session.Claim) bool {
 	return newFamily(claim).HasMember(caller.Thread(actor))
 }
 
+// HasDescriptor implements session.FrontEnd.
+func (*Processes) HasDescriptor(actor session.ActorID, claim session.Claim) bool {
+	return len(caller.Thread(actor).ListDescriptors(claim.InodeNumber)) > 0
+}
+
 func newFamily(claim session.Claim) caller.Family {
 	return caller.Family{
 		Opener: caller.Thread(claim.Opener), Locker: caller.Thread(claim.Locker),
