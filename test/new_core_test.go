@@ -40,6 +40,22 @@ fcntl.flock(os.open(local + "lock", os.O_RDWR), fcntl.LOCK_SH)
 require_equal({mapping[:2] for mapping in mappings}, {b"ba"})`)
 }
 
+// The stat makes a second kernel inode, because the open file is outdated until the lock.
+func TestSharedOpenUsesThePagesOfAHandleThatALockHasRefreshed(t *testing.T) {
+	arguments := []string{"--new-core", "--shared-opens"}
+	startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, MountArgs: arguments}).runPython(`
+for name, flags, access in ("written", os.O_RDWR, mmap.ACCESS_WRITE), ("read", os.O_RDONLY, mmap.ACCESS_READ):
+    write_file(remote + name, b"aa")
+    first = mmap.mmap(os.open(local + name, flags), 2, access=access)
+    write_file(remote + name, b"b", 0)
+    os.stat(local + name)
+    fcntl.flock(os.open(local + name + ".lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+    require_equal(first[:], b"ba")
+    second = mmap.mmap(os.open(local + name, os.O_RDWR), 2)
+    second[1:] = b"c"
+    require_equal(first[:], b"bc")`)
+}
+
 // The bytes that the mount reads include those of /proc, where each mapping has a line of at least 40.
 func TestOpensAndSavesDoNotReadTheMappingsOfTheCaller(t *testing.T) {
 	f := startNewCoreCluster(t)

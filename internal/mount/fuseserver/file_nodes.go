@@ -124,6 +124,7 @@ func hasSameContent(a, b *model.Stat) bool {
 func (s *server) selectSharedNode(location model.Location, stat *model.Stat, thread caller.Thread) *node {
 	var selected *node
 	if siblings := s.files[stat.Inode]; siblings != nil {
+		siblings.shareJoinableNode(stat)
 		selected = siblings.shared
 	}
 	switch {
@@ -137,6 +138,20 @@ func (s *server) selectSharedNode(location model.Location, stat *model.Stat, thr
 	}
 	s.setEntry(location, selected)
 	return selected
+}
+
+// shareJoinableNode leads the names to the node of the handle that an open of newest would join, if there is one.
+// A lock can have refreshed a node that an earlier lookup has replaced.
+func (f *fileNodes) shareJoinableNode(newest *model.Stat) {
+	for _, opened := range slices.Backward(f.open) {
+		if opened.shown.file.CanJoin(newest) {
+			f.shared, f.replacedNumber = opened, 0
+			if opened.isRenumbered {
+				f.replacedNumber = opened.number
+			}
+			return
+		}
+	}
 }
 
 // updateFileStat precedes a reply to thread that has stat. It requires s.mutex.

@@ -42,7 +42,7 @@ func (s *server) getCurrentNumber(id model.InodeID) (number uint64, isReplaced b
 
 // hasCurrentNumber reports whether the file n has the st_ino of its names.
 func (n *node) hasCurrentNumber() bool {
-	return n.siblings.replacedNumber == 0 || n.siblings.replacedNumber == n.number
+	return n.siblings.replacedNumber == 0 && !n.isRenumbered || n.siblings.replacedNumber == n.number
 }
 
 // isOutdatedBy reports whether newest has replaced bytes that the open node n shows.

@@ -2,6 +2,7 @@ package fuseserver
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -156,14 +157,16 @@ func (s *server) isReopen(input *fuse.OpenIn, view *nodeView, history openHistor
 		(thread.HasWritableDescriptor(view.number) || thread.IsDescendantOf(getOpener(view.file)))
 }
 
-// checkNodeFits fails if the node of opened shows another handle, or if the kernel may have a larger size, which no
-// notification can lower. It requires s.mutex.
+// checkNodeFits fails if the node of opened shows another handle, if another node shows its handle, or if the kernel
+// may have a larger size, which no notification can lower. It requires s.mutex.
 func (s *server) checkNodeFits(opened *description) error {
 	target := opened.node
 	fits := target.isShowingFile(opened.file)
 	if target.shown == nil {
 		target.kernel.narrowSize(target.stat.Size)
-		fits = target.kernel.size.upper <= opened.file.GetStat().Size
+		isShown := func(other *node) bool { return other.isShowingFile(opened.file) }
+		fits = target.kernel.size.upper <= opened.file.GetStat().Size &&
+			(!s.config.SharesOpens || !slices.ContainsFunc(target.siblings.open, isShown))
 	}
 	if !fits && opened.flags&syscall.O_TRUNC == 0 { // Closing a truncated handle would publish it.
 		return errNeedsOtherNode
