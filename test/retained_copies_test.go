@@ -179,7 +179,7 @@ func TestRetainedCopyIsNoMoreOpenThanTheDirectoriesOfItsSource(t *testing.T) {
 	f := startMinimalCluster(t, longExportDelay)
 	expected := map[string]string{
 		"public/d/doc": "7:8 0100644", "own/d/doc": "7:8 0100600", "team/d/doc": "7:8 0100640",
-		"other-team/d/doc": "7:8 0100600", "foreign/d/doc": "0:8 0100600", "removed/d/doc": "7:8 0100600",
+		"other-team/d/doc": "7:8 0100600", "foreign/d/doc": "0:8 0100600", "removed/d/doc": "0:8 0100600",
 	}
 	f.hosts[0].runScript(`
 		for name in public own team other-team foreign removed; do

@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -186,4 +187,28 @@ func TestLongHistoryIsListedInPages(t *testing.T) {
 		f.putRetainedCopy("log", expected[versionCount+index], 0, time.Unix(int64(index), 0))
 	}
 	require.ElementsMatch(t, expected, strings.Fields(f.hosts[0].runScript("grep -rh . .duplexfs-versions/log")))
+}
+
+func TestOwnerThatAPrivateDirectoryExcludedReadsNoRetainedCopyAfterItsRemoval(t *testing.T) {
+	f := startSmallCluster(t)
+	host, releaseExports := f.hosts[0], f.holdExports("")
+	host.runScript(`mkdir -m 700 private; mkdir -m 777 public; touch {private/foreign,public/own}.log; chown 1001 */*.log`)
+	foreign := host.startWrite("private/foreign.log", os.O_WRONLY, "secret")
+	host.runScript(`exec 3< <(` + formatAsUser(1001, `exec 4>> public/own.log; echo; while [ -e public ]; do sleep 0.1; done
+		printf own >&4`) + `); read <&3; rm -r private public; cat <&3`)
+	require.NoError(t, foreign.Close())
+	releaseExports()
+	f.runTool("sync", "/")
+	root := (&fixture{t: t}).startProcessOnMount(f.cluster.Info.Mounts[0].Path)
+	require.Equal(t, []string{"secret"}, root.listHistory(0, "foreign.log"))
+	require.Empty(t, root.listHistory(1001, "foreign.log"))
+	require.Equal(t, []string{"own"}, root.listHistory(1001, "own.log"))
+}
+
+func TestFormerOwnerOfARemovedFileReadsNoLaterSave(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript(`touch doc; chown 1001 doc; exec 3<> doc; rm doc
+		python3 -c 'import os; os.fchown(3, 0, 0); os.write(3, b"secret"); os.fsync(3)'`)
+	f.requireRetainedCopies(retainedCopies{"doc": {"secret"}})
+	require.Empty(t, f.hosts[0].listHistory(1001, "doc"))
 }

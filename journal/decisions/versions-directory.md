@@ -45,3 +45,10 @@ A pipeline saved 200 scans of 100 KB on a mount. A boto3 client then read each a
 
 Each copy took one `CopyObject`. The first runs, which no repair checks of earlier runs disturbed, show one more HEAD (413 against 228).
 At the assumed prices that is $5.40 per million documents, and $15 a month to store a million of 700 KB.
+
+## Two leaks that an independent tester found
+
+| Case | Cause | Fix |
+|---|---|---|
+| Root writes a user's file in a private directory after `rm -r` | The copy kept its owner, whom the lost directory had excluded | Without its directories a copy stays with its owner only if that user wrote it |
+| Root calls `fchown` on a removed file, and writes | The gateway's last owner replaced the host's | If the two disagree, root owns the copy |

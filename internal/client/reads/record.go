@@ -157,7 +157,9 @@ func (t *Table) RecordBackup(actor Actor, source model.Location, moved *model.St
 
 // RecordSuccessor follows a request of actor with read that has put the inode successor at location. It is
 // RecordPreservedImport for the file of the last RecordBackup of that location.
-func (t *Table) RecordSuccessor(actor Actor, location model.Location, read *protocol.LastRead, successor model.InodeID) {
+func (t *Table) RecordSuccessor(
+	actor Actor, location model.Location, read *protocol.LastRead, successor model.InodeID,
+) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	entries := t.actors[actor]

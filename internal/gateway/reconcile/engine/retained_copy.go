@@ -147,7 +147,7 @@ func (e *Engine) readUnknownPermissions(ctx context.Context, source *namespace.E
 }
 
 // restrictToDirectories removes from record the access that the directories on its original path deny, since they do
-// not protect the copy. If that path no longer leads to its directory, or lookupName is nil, only the owner keeps any.
+// not protect the copy. If that path no longer leads to its directory, or lookupName is nil, they are unknown.
 func restrictToDirectories(ctx context.Context, record *namespace.RetainedCopy, lookupName NameLookup) error {
 	attributes := &record.Source.Snapshot.Stat.Attributes
 	attributes.Mode &= 0o777
@@ -171,7 +171,7 @@ func restrictToDirectories(ctx context.Context, record *namespace.RetainedCopy, 
 		}
 		location, names = model.Location{Directory: stat.Inode, Name: names[0]}, names[1:]
 	}
-	attributes.Mode &= ownerModeMask
+	record.Source.RestrictToWriter()
 	return nil
 }
 

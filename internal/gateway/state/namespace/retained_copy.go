@@ -118,13 +118,39 @@ func retainRemovedSave(txn *statemachine.Txn, command *SaveCommand) (*Result, er
 	content.Stat.Attributes = request.BaseSnapshot.Stat.Attributes
 	content.Stat.Attributes.ModifyTime = request.ModifyTime
 	restrictSavedCopy(txn, &content.Stat.Attributes, request, nil)
+	restrictToAgreedOwner(&content.Stat.Attributes, request.BaseSnapshot.Stat.Attributes)
 	content.Sync.setAuthor(Author{command.Origin.Host, request.User})
 	if !request.LacksDirectory {
 		content.inheritFromOriginal(directory, name)
 		content.inheritFromBase(txn, request, nil, CauseFileRemoval)
 	}
-	retainContent(txn, directory, name, content.describeContent(), CauseFileRemoval)
+	source := content.describeContent()
+	if request.LacksDirectory {
+		source.RestrictToWriter()
+	}
+	retainContent(txn, directory, name, source, CauseFileRemoval)
 	return newResult(protocol.OutcomeUnlinked, nil), nil
+}
+
+// restrictToAgreedOwner removes from stored the rights of an owner or group that the host does not report. Either can
+// be outdated: only the host knows of an fchown after the removal, and only the gateway of another host's before it.
+func restrictToAgreedOwner(stored *model.Attributes, reported model.Attributes) {
+	if stored.UID != reported.UID {
+		stored.UID = 0
+	}
+	if stored.GID != reported.GID {
+		stored.Mode &^= 0o070
+	}
+}
+
+// RestrictToWriter is for content whose directories are unknown. They can have excluded even its owner, unless that
+// user has written it. So it stays with that user alone, or passes to root.
+func (s *ExportSource) RestrictToWriter() {
+	attributes := &s.Snapshot.Stat.Attributes
+	attributes.Mode &= 0o700
+	if s.Sync.User != model.MakeUser(attributes.UID) {
+		attributes.UID = 0
+	}
 }
 
 func makeRetainedCopyKey(key string) []byte { return append([]byte{tableRetainedCopy}, key...) }

@@ -56,7 +56,7 @@ func (c *checker) isCertainRace(document *document, upload, mutation *history.Op
 }
 
 // hasOnlyLateUploads reports whether each mutation that overlaps the temporary file of save is an upload that began
-// after its lifetime, and was imported before its rename. The file must then take the name. A fault can hide that order.
+// after its lifetime, and was imported before its rename. The file must then win. A fault can hide that order.
 func (c *checker) hasOnlyLateUploads(document *document, save *history.Operation) bool {
 	const storeTimeMargin = 2 * time.Second // The store's timestamps and its clock have whole seconds.
 	if save.Method != history.Replace || len(c.Faults) > 0 {

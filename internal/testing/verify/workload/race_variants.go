@@ -29,7 +29,7 @@ func (g *clientGroup) runRaceVariant() {
 	g.runRace(scenario)
 }
 
-// runLateRename lets a PUT land delay after the save of a temporary file, and renames that once the mount shows the PUT.
+// runLateRename lets a PUT land delay after the save of a temporary file, and renames that once the PUT is imported.
 func (g *clientGroup) runLateRename(delay time.Duration) {
 	target := newTarget(g.allocatePath(history.Race))
 	target.temporaryDirectory = chooseElement(g.files[0].random, "", "race")
