@@ -41,6 +41,9 @@ the child closes its inherited descriptors at `execve`, which the mount sees as 
 **A second mistake** was to drop the rule that a replaced backup needs no second copy, on the assumption that the last lookup of the name shows its import.
 `verify` found a PUT kept twice within minutes: the import had landed between the kernel's lookup and the rename. The table now takes the revision from the rename's reply.
 
+The strict checker also made one false report. A writer that had moved a file to its backup opened the name with `O_TRUNC`, after another host had renamed a file there.
+That is a rewrite, which the rule permits. The checker now accepts it only if the two operations overlap.
+
 ### Saves of a file that another process has removed
 
 | Option | Result |

@@ -48,6 +48,8 @@ func (c *checker) canReplaceSave(document *document, mutation, save *history.Ope
 	switch {
 	case mutation.Method == history.Truncate:
 		return mutation.Acquired > published
+	case mutation.Method == history.BackupCreate && mutation.Acquired > published && save.GetCompletion() > mutation.Call:
+		return true // The save can have taken the name after the backup's rename, and the open then truncates it.
 	case mutation.GetCompletion() <= published: // The save has reached a removed file.
 		return false
 	case len(c.positions[save.Value]) > 0, mayHaveRead(document, mutation, save):

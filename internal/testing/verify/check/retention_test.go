@@ -176,6 +176,10 @@ func TestReplacementWithoutARaceNeedsNoCopy(t *testing.T) {
 			b.addSave(history.Create, 1, 0)
 			b.addUnlink("")
 		},
+		"rewrite of a save that follows the rename to a backup": func(b *builder) {
+			b.addSave(history.Replace, 1, 0)
+			b.addBlindSave(history.BackupCreate, 2).Call = 0
+		},
 		"rename of a newer file": func(b *builder) {
 			b.addSave(history.Create, 1, 0)
 			b.addBlindSave(history.Replace, 2)
