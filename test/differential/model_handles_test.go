@@ -54,6 +54,8 @@ type file struct {
 	handles   []*handle
 	remover   *process
 	saveTime  int
+	// renumberCount counts the opens that may have given the file another st_ino on their host.
+	renumberCount int
 	// isReplacing means that a truncation is published with the pending O_APPEND writes.
 	isReplacing bool
 }
@@ -83,6 +85,8 @@ type handle struct {
 	wasTruncatedAway bool
 	// hasUnsyncedAppends means that O_APPEND writes follow the last fsync.
 	hasUnsyncedAppends bool
+	// renumberCount is that of the file after the open.
+	renumberCount int
 	// isCreator means that the creation of the file is unsaved.
 	isCreator bool
 	// expectsEmpty means that the handle has created or truncated an empty file, and has read no byte since.
@@ -170,8 +174,19 @@ func (m *model) requireVisibleAppends(f *file) {
 	}
 }
 
+// mayGetNewNumber reports whether host has an outdated read-only handle of f, and no writable one.
+func (f *file) mayGetNewNumber(host int) bool {
+	hasHandle := func(isSelected func(*handle) bool) bool {
+		return slices.ContainsFunc(f.handles, func(h *handle) bool { return h.opener.host == host && isSelected(h) })
+	}
+	return hasHandle((*handle).isStale) && !hasHandle((*handle).isWritable)
+}
+
 func (m *model) openHandle(f *file, flags openFlags) *handle {
-	h := &handle{file: f, flags: flags, opener: m.caller, openTime: m.time}
+	if f.mayGetNewNumber(m.caller.host) {
+		f.renumberCount++
+	}
+	h := &handle{file: f, flags: flags, opener: m.caller, openTime: m.time, renumberCount: f.renumberCount}
 	f.handles = append(f.handles, h)
 	m.resetHandle(h)
 	m.advanceHandle(h)
@@ -435,7 +450,7 @@ func (h *handle) mixesWithUnreadBase() bool {
 // loseToSave keeps the changes of h, which have raced with the save of another handle.
 func (m *model) loseToSave(h *handle) {
 	m.rejectIf(h.isInRewrite && h.flags&unix.O_APPEND != 0) // Have its appends been saved before?
-	h.hasLostEdit = !h.isInRewrite && !h.isRemovedByOtherHost()
+	h.hasLostEdit = !h.isInRewrite && !h.isRemovedByOtherHost() && (h.file.remover == nil || h.written != 0)
 	m.saveToCopy(h)
 }
 

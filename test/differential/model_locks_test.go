@@ -19,6 +19,8 @@ type grant struct {
 	// firstTime is that of the oldest grant that this one replaced. isPartial means that it was for less than the file.
 	firstTime int
 	isPartial bool
+	// renumberCount is that of the handle of the request.
+	renumberCount int
 	// used lists the writable handles that thread has used since time, and guarded adds those of the grants that this one replaced.
 	used, guarded []*handle
 }
@@ -70,6 +72,8 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 		requested.cells = makeCells(o.Offset, o.Length)
 	}
 	requested.firstTime, requested.isPartial = m.time, requested.cells != allCells
+	requested.renumberCount = h.renumberCount
+	m.requireOneNumber(h, requested.owner)
 	isHolder := slices.ContainsFunc(m.grants, func(held *grant) bool { return held.file == h.file && held.owner == requested.owner })
 	isWeakening := slices.ContainsFunc(m.grants, func(held *grant) bool { return held.isWeakenedBy(h, requested.owner, requested.cells, o.Mode) })
 	for _, held := range m.grants {
@@ -124,6 +128,14 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 	return ""
 }
 
+// requireOneNumber rejects a call through h if owner has locked the file under what may be another st_ino. Each number
+// has its own lock owners, and the rules do not say at which call a file gets one.
+func (m *model) requireOneNumber(h *handle, owner lockOwner) {
+	m.rejectIf(slices.ContainsFunc(m.grants, func(held *grant) bool {
+		return held.file == h.file && held.owner == owner && held.renumberCount != h.renumberCount
+	}))
+}
+
 func (g *grant) isWeakenedBy(h *handle, owner lockOwner, changed cells, mode lockMode) bool {
 	return g.file == h.file && g.owner == owner && g.cells&changed != 0 && g.mode > mode
 }
@@ -136,6 +148,7 @@ func (m *model) isRewrittenBySurvivor(h *handle) bool {
 // weakenLocks removes changed from the locks of owner on h's file. If that is an unlock or a downgrade
 // to mode, it first saves the handles that those locks guard, and returns true.
 func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lockMode) (isWeakened bool) {
+	m.requireOneNumber(h, owner)
 	weakened := slices.DeleteFunc(slices.Clone(m.grants), func(held *grant) bool { return !held.isWeakenedBy(h, owner, changed, mode) })
 	for _, held := range weakened {
 		for _, other := range held.guarded {

@@ -110,6 +110,8 @@ func (m *model) applyCall(o operation) prediction {
 	h := m.caller.descriptors[o.Descriptor]
 	if slices.Contains(o.listArguments(), any(&o.Descriptor)) && h.hasLostEdit {
 		m.rejectIf(o.Call == "store") // Which of its stores does the mapping keep?
+		// A partial unlock does not repeat an error to the thread that has had it.
+		m.rejectIf(strings.HasSuffix(o.Call, "setlk") && o.Mode == unlocked && o.Offset+o.Length > 0)
 		if m.applyAfterLostEdit(h, o) {
 			return prediction{local: o.formatByteCount()}
 		}

@@ -97,7 +97,7 @@ func (h *Handle) SaveLocally(isLocked bool, relatives []*Handle) {
 	stat := h.Stat()
 	if stat.Revision, stat.AppendBase = file.Newest.Revision+1, h.base.Stat.AppendBase; !canPublish {
 		stat.Inode = 0
-		reply.HasLostToFileSave = last != nil && h.conflictCopy == nil && h.condition == usable &&
+		reply.HasLostToFileSave = last != nil && h.conflictCopy == nil && h.condition == usable && h.HasWrites() &&
 			!last.Stat.HasImportedBytesAfter(h.base.Stat.Revision)
 	} else if h.IsOverwriting() || last.Stat.Revision > h.base.Stat.Revision {
 		stat.AppendBase = stat.Revision

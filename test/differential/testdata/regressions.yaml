@@ -167,3 +167,8 @@ read with O_SYNC does not advance for another lock holder on two hosts:
 record save merges with another lock holder's truncation on two hosts:
   t0 open 2 a CREAT|RDWR; t0 write 2 abc 0; t0 fsync 2; t0 setlk 2 exclusive 0 1; t1 open 3 a RDWR; t1 setlk 3 exclusive 2 0; t1 ftruncate 3 2; t1 fsync 3;
   t0 write 2 x 0; t0 fsync 2; t0 read 2
+bare create of a removed file loses no edit:
+  t1 open 2 a CREAT|RDONLY; t0 open 3 a APPEND|SYNC|WRONLY; t0 rename a d/c; t1 open 4 a CREAT|RDONLY; t1 rename a d/c; t0 write 3 DD 1; t1 fsync 2
+rewrite is not mixed with a save after its descendant's truncation:
+  t1 open 2 a CREAT|EXCL|TRUNC|WRONLY; t1 fork 3; t0 open 4 a TRUNC|WRONLY; t0 write 4 llllllll 0; t0 close 4; t1 fork 5; t3 open 6 a RDWR;
+  t5 truncate a 0; t3 write 6 qqq 4; t3 close 6; t1 ofd-setlk 2 exclusive 1 0; t1 write 2 mmm 0
