@@ -22,7 +22,9 @@ def update_table(content, flags=0, lock="index", mode=fcntl.LOCK_EX, directory=r
 
 def read_locked(descriptor):
     fcntl.lockf(index, fcntl.LOCK_SH)
+    fcntl.flock(index, fcntl.LOCK_SH)
     content = os.pread(descriptor, 99, 0)
+    fcntl.flock(index, fcntl.LOCK_UN)
     fcntl.lockf(index, fcntl.LOCK_UN)
     return content
 
@@ -43,6 +45,12 @@ func TestLockOnAnotherFileAdvancesAHandleThatHasRead(t *testing.T) {
 		"edit and append":          {`update_table(b"NEW"); update_table(b"+", os.O_APPEND)`, "NEW.+", "NEW.+"},
 		"child of flock(1)":        {runShell(`flock index ` + editInShell), `NEW\n`, `NEW\n`},
 		"shell that has the flock": {runShell(`exec 9< index; flock 9; ` + editInShell + `; true`), `NEW\n`, `NEW\n`},
+		"daemon that has inherited it": {
+			runShell(`exec 9< index; flock 9; (while kill -0 $$ 2>&-; do sleep 0.01; done; ` + editInShell + `) &`),
+			`NEW\n`, `NEW\n`,
+		},
+		"edit and unlocked append": {`update_table(b"NEW"); update_table(b"+", os.O_APPEND, None)`, "NEW.+", "NEW.+"},
+		"unlocked append and edit": {`update_table(b"+", os.O_APPEND, None); update_table(b"NEW")`, "NEW.+", "NEW.+"},
 		"edit without a lock":      {`update_table(b"NEW", lock=None)`, "old.", "NEW."},
 		"edit under a shared lock": {`update_table(b"NEW", mode=fcntl.LOCK_SH)`, "old.", "NEW."},
 		"edit under another lock":  {`update_table(b"NEW", lock="other")`, "old.", "NEW."},
@@ -61,7 +69,6 @@ func TestLockOnAnotherFileAdvancesAHandleThatHasRead(t *testing.T) {
 reader, writer = os.open(local + "table", os.O_RDONLY), os.open(local + "table", os.O_RDWR)
 require_equal([read_locked(reader), read_locked(writer)], [b"old."] * 2)
 ` + variant.update + `
-require_equal(os.pread(reader, 99, 0), b"old.")
 require_equal(read_locked(reader), b"` + variant.readOnly + `")
 require_equal(os.fstat(reader).st_size, len(b"` + variant.readOnly + `"))
 require_equal(read_locked(writer), b"` + variant.writable + `")`)
@@ -74,6 +81,7 @@ func TestLockOnAnotherFileAdvancesAReadOnlyMapping(t *testing.T) {
 mapping = mmap.mmap(os.open(local + "table", os.O_RDONLY), 0, prot=mmap.PROT_READ)
 require_equal(mapping[:], b"old.")
 update_table(b"NEW")
+require_equal(mapping[:], b"old.")
 fcntl.flock(index, fcntl.LOCK_SH)
 require_equal(mapping[:], b"NEW.")`)
 }

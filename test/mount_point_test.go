@@ -124,3 +124,21 @@ func TestGuardCoversTheMountPointBetweenMounts(t *testing.T) {
 	require.NoError(t, runGuard("--remove"))
 	require.FileExists(t, filepath.Join(m.path, "local"))
 }
+
+func TestMountPointBehindASymlinkKeepsOneDeadMount(t *testing.T) {
+	direct := newMountPoint(t)
+	linked := &mountPoint{direct.fixture, filepath.Join(t.TempDir(), "link")}
+	require.NoError(t, os.Symlink(direct.path, linked.path))
+	for range 3 {
+		mount := linked.startMount()
+		direct.waitUntil(direct.statDocument)
+		direct.stopMount(mount, syscall.SIGKILL)
+	}
+	mount := linked.startMount()
+	direct.waitUntil(direct.statDocument)
+	require.Equal(t, 2, direct.countMounts())
+	require.Error(t, linked.startMount().Wait(), "the directory has a live mount")
+	direct.stopMount(mount, syscall.SIGKILL)
+	require.NoError(t, exec.Command(direct.cluster.Config.Binary, "mount-guard", "--remove", linked.path).Run())
+	require.Zero(t, direct.countMounts())
+}

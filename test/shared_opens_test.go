@@ -44,6 +44,18 @@ require_equal(read_file(remote + "claim"), b"....")
 os.fsync(reader)
 require_equal([read_file(remote + "claim"), list_names()], [b"A..BB", ["claim"]])`,
 
+	"OpenJoinsAHandleThatALockHasRefreshed": `
+write_file(path, b"AAAA")
+first = os.open(path, os.O_RDWR)
+write_file(remote + "claim", b"B", 0)
+os.stat(path)
+lock_other_file()
+run_second("descriptor = os.open(path, os.O_RDWR)")
+os.pwrite(first, b"S", 1)
+run_second("require_equal(os.pread(descriptor, 9, 0), b'BSAA'); os.pwrite(descriptor, b'T', 2); os.fsync(descriptor)")
+os.fsync(first)
+require_equal([read_file(remote + "claim"), list_names()], [b"BSTA", ["claim", "lock"]])`,
+
 	"OtherHostsSeeWholeSaves": `
 write_file(path, b"old content")
 writer = os.open(path, os.O_WRONLY | os.O_TRUNC)

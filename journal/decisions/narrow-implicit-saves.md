@@ -34,7 +34,8 @@ another file's save now succeeds. It continues in the background, and the lock p
 
 An edit counts as guarded if the lock was held at its first write or at its save, because one unguarded revision strands every reader. A rewrite counts only at its save.
 A copy in place first reset those records, so a change of tags would have stranded readers too. It now keeps them.
-A read-only handle that lags behind an unguarded append does not follow a later guarded edit: the gateway keeps one base for each lock file.
+An independent test then stranded readers in two more ways. An unlocked append reset the records, although every handle follows appends: it now keeps them, and a new record
+starts at the revision's append base. And ancestry missed a daemon whose parent had locked and exited: the marker of the fencing rules shows that descent.
 
 ## The others
 

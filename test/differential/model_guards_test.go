@@ -84,6 +84,16 @@ func (m *model) canFollowOtherLock(h *handle) bool {
 	return m.isGuardedBy(rewrites, lockFiles)
 }
 
+// listEditsAfter returns the revisions after base that change a byte.
+func (f *file) listEditsAfter(base int) (edits []revision) {
+	for index, saved := range f.revisions[base+1:] {
+		if !strings.HasPrefix(saved.content, f.revisions[base+index].content) {
+			edits = append(edits, saved)
+		}
+	}
+	return edits
+}
+
 // advanceReaders follows the grant of a lock on locked. isHolder means that its owner already had one.
 func (m *model) advanceReaders(locked *file, isHolder bool) {
 	for _, f := range m.allFiles {
@@ -95,7 +105,9 @@ func (m *model) advanceReaders(locked *file, isHolder bool) {
 			if len(newer) == 0 || slices.ContainsFunc(newer, func(saved revision) bool { return saved.isRewrite }) {
 				continue
 			}
-			if m.isGuardedBy(newer, []*file{locked}) {
+			edits := f.listEditsAfter(h.base)
+			if len(edits) > 0 && m.isGuardedBy(edits, []*file{locked}) || m.isGuardedBy(newer, []*file{locked}) {
+				m.rejectIf(!m.isGuardedBy(newer, []*file{locked})) // Has each revision that keeps every byte only appended?
 				// Does a request for bytes that are locked acquire a lock? Has the handle followed the earlier appends?
 				m.rejectIf(isHolder || f.remover != nil || h.isUnknown || h.isLagging)
 				m.advanceHandle(h)

@@ -8,7 +8,8 @@ import "cmp"
 // MaxGuardCount is the most lock files that one save names.
 const MaxGuardCount = 4
 
-// Guard says that each revision after Base was saved under an exclusive lock on LockFile.
+// Guard says that each revision after Base was saved under an exclusive lock on LockFile. In Stat.Guards, a
+// revision that only appends needs none.
 type Guard struct {
 	LockFile InodeID
 	Base     Revision
@@ -41,7 +42,7 @@ func (g *Guards) findGuard(lockFile InodeID) *Guard {
 	return nil
 }
 
-// HasOnlyGuardedEditsAfter reports whether each revision after base is an edit in place or an append under
+// HasOnlyGuardedEditsAfter reports whether each revision after base is an append, or an edit in place under
 // lockFile. A lock on that file then advances a read-only handle.
 func (s *Stat) HasOnlyGuardedEditsAfter(base Revision, lockFile InodeID) bool {
 	return s.RewriteRevision <= base && s.Guards.Covers(lockFile, base)

@@ -122,7 +122,8 @@ func (h *Handle) listGuardFiles(changer process.Thread) (files []model.InodeID) 
 			h.changerAncestry = changer.ListAncestry()
 		}
 		isHolder := func(member process.Thread) bool { return slices.Contains(held.holders[:], member) }
-		if isOwn || slices.ContainsFunc(h.changerAncestry, isHolder) {
+		if isOwn || slices.ContainsFunc(h.changerAncestry, isHolder) ||
+			slices.ContainsFunc(held.holders[:], changer.IsMarkedBy) { // A daemon outlives the parent that has locked.
 			files = append(files, held.file)
 		}
 	}

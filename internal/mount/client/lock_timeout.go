@@ -29,11 +29,15 @@ func (c *Client) FailLockedHandles(thread process.Thread) {
 	if caller == 0 {
 		return
 	}
+	inherited := c.listInheritedHandles(thread)
+	isHeld := func(h *Handle) bool { return h.opener == caller || slices.Contains(inherited, h) }
 	c.listHandles(func(h *Handle) bool {
 		isLocked := slices.ContainsFunc(h.file.holders, func(holder *lockHolder) bool {
-			isOwn := holder.process == caller || holder.handle.opener == caller
+			isOwn := holder.process == caller || holder.handle.opener == caller ||
+				// A child inherits no POSIX lock. One that has outlived its process is an OFD lock.
+				isHeld(holder.handle) && (holder.isFlock || holder.process.GetProcess() == 0)
 			// A POSIX lock covers every descriptor of its process.
-			isCovered := holder.handle == h || !holder.isFlock && h.opener == caller
+			isCovered := holder.handle == h || !holder.isFlock && isHeld(h)
 			return isOwn && isCovered && len(holder.ranges) > 0 && !holder.isReleasing && !holder.isUnlocking
 		})
 		if isLocked && h.mayHaveUnsavedChanges() {
@@ -43,4 +47,22 @@ func (c *Client) FailLockedHandles(thread process.Thread) {
 		}
 		return false
 	})
+}
+
+// listInheritedHandles returns the handles of locked files that another process has opened, and of which the process
+// of thread has a descriptor.
+func (c *Client) listInheritedHandles(thread process.Thread) (inherited []*Handle) {
+	caller, frontEnd := thread.GetProcess(), c.frontEnd.Load()
+	if frontEnd == nil {
+		return nil
+	}
+	ancestry, isInspected := thread.ListAncestry(), map[*file]bool{}
+	for _, h := range c.listHandles(func(h *Handle) bool { return len(h.file.holders) > 0 && h.opener != caller }) {
+		isDescendant := slices.Contains(ancestry, h.opener) || caller.IsMarkedBy(h.opener)
+		if (isDescendant || h.opener.GetProcess() == 0) && !isInspected[h.file] {
+			handles, _ := (*frontEnd).ListHandles(thread, h.GetFileRef().Inode)
+			inherited, isInspected[h.file] = append(inherited, handles...), true
+		}
+	}
+	return inherited
 }

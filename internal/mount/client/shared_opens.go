@@ -67,17 +67,17 @@ func (h *Handle) noteSharedSave() {
 
 // CanShow reports whether an open that has found newest may join the shared handle h. It follows appends first.
 func (h *Handle) CanShow(newest *model.Stat) bool {
-	if h.isJoinableAt(newest) {
+	if h.IsJoinableAt(newest) {
 		return true
 	}
 	ctx := h.client.getContext()
 	h.operation.Lock() // newest can be the result of a save of h that has not returned yet.
 	err := h.prepareOperation(ctx)
 	h.operation.Unlock()
-	if err == nil && !h.isJoinableAt(newest) {
+	if err == nil && !h.IsJoinableAt(newest) {
 		h.followUnchangedBytes(ctx, newest)
 	}
-	return h.isJoinableAt(newest)
+	return h.IsJoinableAt(newest)
 }
 
 // followUnchangedBytes advances h if newest has every byte that h has shown. After an error h stays outdated.
@@ -96,7 +96,8 @@ func (h *Handle) followUnchangedBytes(ctx context.Context, newest *model.Stat) {
 	}
 }
 
-func (h *Handle) isJoinableAt(newest *model.Stat) bool {
+// IsJoinableAt is CanShow without any request.
+func (h *Handle) IsJoinableAt(newest *model.Stat) bool {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	held, state := h.getLease(), h.state

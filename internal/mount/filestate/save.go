@@ -144,7 +144,7 @@ func (h *Handle) followSave(saver *Handle, request *protocol.SaveRequest, saved 
 		saved.Stat.ImportRevision > h.base.Stat.Revision && !h.hasBaseContent():
 		h.onChange()
 	case h.hasBaseContent(), h.isOvertaken, h.changeIndex < saver.changeIndex && h.isTruncationObsolete(saver, saved):
-		if len(request.Writes) > 0 || h.emptyDraft != nil || h.isInRewrite {
+		if len(request.Writes) > 0 || h.emptyDraft != nil || h.isInRewrite && h.hasBaseContent() {
 			h.replaceEmptyDraft(saved, &h.advanceCounts.Replacements)
 		} else {
 			h.replaceDraft(newDraft(*saved), &h.advanceCounts.Replacements)

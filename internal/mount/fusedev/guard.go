@@ -18,7 +18,7 @@ const guardSubtype = subtype + "-guard"
 
 // AddGuard covers directory until RemoveGuard, unless a guard or a duplexfs mount is already there. It needs root.
 func AddGuard(directory string) error {
-	directory, err := filepath.Abs(directory)
+	directory, err := resolveDirectory(directory)
 	if err != nil {
 		return err
 	}
@@ -35,11 +35,22 @@ func AddGuard(directory string) error {
 
 // RemoveGuard uncovers directory. It fails while a mount serves it.
 func RemoveGuard(directory string) error {
-	directory, err := filepath.Abs(directory)
+	directory, err := resolveDirectory(directory)
 	if err != nil {
 		return err
 	}
 	return detachDeadMounts(directory, func([]*mountinfo.Info) bool { return false })
+}
+
+// resolveDirectory returns the path that the mount table has for directory, without symlinks. Unlike
+// filepath.EvalSymlinks it needs no stat, which fails on a dead mount.
+func resolveDirectory(directory string) (string, error) {
+	descriptor, err := unix.Open(directory, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil { // Nothing is mounted there, and an attempt to mount reports the cause.
+		return filepath.Abs(directory)
+	}
+	defer unix.Close(descriptor)
+	return os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor))
 }
 
 // listOwnMounts returns the guards and duplexfs mounts on directory that no other file system covers, lowest first.

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -39,7 +38,7 @@ type Options struct {
 
 // Mount mounts a file system on directory. Its requests wait until Serve is called.
 func Mount(directory string, options Options) (*Device, error) {
-	directory, err := filepath.Abs(directory)
+	directory, err := resolveDirectory(directory)
 	if err != nil {
 		return nil, err
 	}

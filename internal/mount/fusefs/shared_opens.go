@@ -24,6 +24,9 @@ func (fs *fileSystem) retireOutdatedNode(stat *model.Stat) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	current := fs.sharedNodes[stat.Inode]
+	if current == nil || current.useCount == 0 {
+		current = fs.reinstateRefreshedNode(stat)
+	}
 	if current == nil || current.handle == nil {
 		return
 	}
@@ -34,6 +37,18 @@ func (fs *fileSystem) retireOutdatedNode(stat *model.Stat) {
 	if !canShow && current.handle == handle {
 		fs.retireNode(current)
 	}
+}
+
+// reinstateRefreshedNode makes a retired node current again if a lock has since advanced its handle to stat, and returns
+// it or nil. The file must have no current node that is in use. It requires fs.mutex.
+func (fs *fileSystem) reinstateRefreshedNode(stat *model.Stat) *node {
+	for _, retired := range fs.open.byInode[stat.Inode] {
+		if retired.handle.IsShared() && retired.handle.IsJoinableAt(stat) && fs.hasCurrentNumber(retired) {
+			fs.sharedNodes[stat.Inode] = retired
+			return retired
+		}
+	}
+	return nil
 }
 
 // retireNode requires fs.mutex.

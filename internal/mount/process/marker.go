@@ -73,6 +73,10 @@ func (t Thread) hasForeignMarker(parent Thread) bool {
 	return root != 0 && root != parent.getMarker().root
 }
 
+// IsMarkedBy reports whether the process t descends from ancestor, whose tree MarkTree has marked. Unlike its
+// ancestry, that outlasts the exit of its parent.
+func (t Thread) IsMarkedBy(ancestor Thread) bool { return t.hasMarkerOf(ancestor) }
+
 // hasMarkerOf reports whether markers show that the process t descends from ancestor.
 func (t Thread) hasMarkerOf(ancestor Thread) bool {
 	for range maxAncestorCount {
