@@ -60,7 +60,7 @@ def get_errno(call, *arguments):
 os.setxattr(descriptor, "user.digest", b"first")
 os.setxattr(descriptor, "user.digest", b"loser", os.XATTR_REPLACE)
 require_equal(get_errno(os.setxattr, "user.digest", b"", os.XATTR_CREATE), errno.EEXIST)
-require_equal(get_errno(os.setxattr, "user.large", bytes(65000)), errno.ENOSPC)
+require_equal(get_errno(os.setxattr, "user.large", bytes(65500)), errno.ENOSPC)
 os.removexattr(descriptor, "user.class")
 require_equal(get_errno(os.removexattr, "user.class"), errno.ENODATA)
 require_equal(os.listxattr(descriptor), ["user.digest"])

@@ -57,7 +57,8 @@ func TestLinkedNamesShareContentAttributesAndLocks(t *testing.T) {
 func TestHandleFollowsItsFileToTheRemainingName(t *testing.T) {
 	f := useSharedCluster(t)
 	file := f.hosts[0].startWrite("temporary", os.O_CREATE|os.O_WRONLY, "first")
-	require.Equal(t, "2", f.hosts[0].runScript("ln temporary final; stat -c %h temporary; rm temporary"))
+	require.NoError(t, f.hosts[0].Link("temporary", "final")) // Only the writer's own link saves the file.
+	require.Equal(t, "2", f.hosts[0].runScript("stat -c %h temporary; rm temporary"))
 	f.hosts[1].requireContent("final", "first")
 	require.NoError(t, file.WriteAll([]byte(" second")))
 	require.NoError(t, file.Close())

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,7 +40,11 @@ func TestPrefixHostKeepsItsEditOfAMovedFileThatIsReplaced(t *testing.T) {
 			}
 			f.hosts[0].runScript("cd west; " + scenario.script)
 			release()
-			require.NoError(t, writer.Close())
+			if name == "rewritten before export" { // The edit loses to a file save.
+				require.ErrorIs(t, writer.Close(), syscall.EIO)
+			} else {
+				require.NoError(t, writer.Close())
+			}
 			requireHandleContent(t, reader, content)
 			requireHandleContent(t, host.openFile(host.runScript("ls new/scan.conflict-*"), os.O_RDONLY), "edit"+content[4:])
 		})

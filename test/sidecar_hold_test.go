@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,6 +31,6 @@ func TestAbsentHostKeepsBaseFromAdvanceUnderSidecarLock(t *testing.T) {
 		f.hosts[1].writeFile("unheld", "other")
 		f.waitForCollection(baseSize + 3)
 	})
-	require.NoError(t, file.Close())
+	require.ErrorIs(t, file.Close(), syscall.EIO, "the edit has lost to a file save")
 	f.waitForTree(tree{"doc": "other", "doc.lock": "lock", "unheld": "other", "doc.conflict": "edit" + base[len("edit"):]})
 }

@@ -18,7 +18,8 @@ func TestValidCredentialsOutlastAFailedRefresh(t *testing.T) {
 		cache := newCredentialsCache(func(context.Context) (aws.Credentials, error) {
 			refreshCount++
 			expiry := time.Now().Add(time.Hour)
-			return aws.Credentials{AccessKeyID: "key", CanExpire: true, Expires: expiry}, sourceErr
+			issued := aws.Credentials{AccessKeyID: "key", SecretAccessKey: "secret", CanExpire: true, Expires: expiry}
+			return issued, sourceErr
 		})
 		_, err := cache.Retrieve(t.Context())
 		require.NoError(t, err)

@@ -63,9 +63,16 @@ func addSubdirectory(txn *statemachine.Txn, batch *SubdirectoryBatch, subdirecto
 		source = model.PermissionsInherited
 		parent.CorrectNewEntry(txn, model.KindDirectory, &attributes)
 	}
+	// A cluster that served only the parent's prefix has left its retained copies there.
+	isFormerlyReserved := component+"/" == keymap.ReservedPrefix && !subdirectory.HasOwnPermissions &&
+		txn.ClusterVersion >= 4
+	if isFormerlyReserved {
+		attributes, source = model.Attributes{Mode: 0o700}, model.PermissionsOwn
+	}
 	attributes.ModifyTime, attributes.AccessTime = txn.Time, txn.Time
 	entry := namespace.NewDirectoryEntry(txn, parent, location.Name, attributes, isKnownAbsent)
-	entry.NeedsMetadata, entry.Stat.PermissionSource = !isKnownAbsent || subdirectory.NeedsMetadata, source
+	entry.NeedsMetadata = !isFormerlyReserved && (!isKnownAbsent || subdirectory.NeedsMetadata)
+	entry.Stat.PermissionSource = source
 	namespace.PutEntry(txn, entry)
 	if isKnownAbsent {
 		namespace.TouchDirectory(txn, parent, entry)
