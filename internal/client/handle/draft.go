@@ -206,7 +206,7 @@ func (d *draft) listExtents(start, end uint64) model.Extents {
 	return retained.Overlay(d.listWrites(start, end))
 }
 
-// ListBufferedSegments returns the segments of the writes that are not chunks yet, and how many written bytes they have.
+// ListBufferedSegments returns the segments of the writes that are not chunks yet, and their written bytes.
 // Some can have been filled by another handle.
 func (d *draft) ListBufferedSegments() (segments []*Segment, byteCount uint64) {
 	for _, write := range d.writes {

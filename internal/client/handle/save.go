@@ -153,10 +153,13 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	} else {
 		h.copy = &model.FileRef{Location: reply.Location, Inode: stat.Inode}
 	}
-	h.unread.before, h.unread.strictness, h.unread.isOverwritten = nil, anyOverwrite, false
 	if h.copy != nil || len(h.unread.ranges) > 0 {
 		h.origin = originOpen
 	}
+	if h.unread.isUnexpected {
+		h.unread = unreadBytes{}
+	}
+	h.unread.before = nil
 	if request.Locked && request.Size > 0 { // A lock holder expects the records of others, but still no object write.
 		h.origin = min(h.origin, originCreation)
 	}

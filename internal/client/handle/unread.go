@@ -44,6 +44,8 @@ type unreadBytes struct {
 	// isChanged means that a change has followed the advances. isOverwritten means that one has replaced some of the
 	// bytes under partialOverwrite.
 	isChanged, isOverwritten bool
+	// isUnexpected means that the program takes before for the whole file. Its next save ends that.
+	isUnexpected bool
 	// isSuperseded means that an advance has dropped the writes of before. Any change continues those.
 	isSuperseded bool
 	// followsLock means that the advance for the current lock has decided ranges, so FinishLock keeps them.
@@ -86,7 +88,7 @@ func (h *Handle) recordUnreadBytes(next *draft, cause Cause) {
 	case cause.isOwn() && h.isTruncatedAway:
 		before, *unread = h.clone(), unreadBytes{isSuperseded: true}
 	case isUnexpected:
-		*unread = unreadBytes{strictness: strictness}
+		*unread = unreadBytes{strictness: strictness, isUnexpected: true}
 		unread.add(0, endOfFile)
 	case cause == ByAppend, cause == ByMerge, cause == ByOwnAppend && h.hasRead:
 		h.addUnreadAppends(&next.base.Stat, cause)
@@ -107,7 +109,9 @@ func (h *Handle) classifyAdvance(before, next *draft, cause Cause) (_ strictness
 	switch {
 	case h.origin == originOpen, before.size == 0 && !h.expectsEmpty:
 		return anyOverwrite, false
-	case h.copy != nil, !next.hasBaseContent() && (!cause.isOwn() || !next.HasWrites()), newer.Revision <= h.revisionReadElsewhere:
+	case h.copy != nil, newer.Revision <= h.revisionReadElsewhere:
+		return anyOverwrite, false
+	case !next.hasBaseContent() && (!cause.isOwn() || !next.HasWrites()): // Its truncation has advanced with it.
 		return anyOverwrite, false
 	case newer.HasImportedBytesAfter(base):
 		return anyChange, true
@@ -158,12 +162,16 @@ func (h *Handle) markRead(start, end uint64) {
 	unread.remove(start, end)
 }
 
+// ForgetTruncation records that a lock holder has found the file empty. Its next lock is as deliberate as any.
+func (h *Handle) ForgetTruncation() { h.origin, h.expectsEmpty = min(h.origin, originCreation), false }
+
 // HasRead reports whether RecordRead has been called.
 func (h *Handle) HasRead() bool { return h.hasRead }
 
 // DependsOnReads reports whether RecordReadElsewhere of revision can change the outcome of a save of h.
 func (h *Handle) DependsOnReads(revision model.Revision) bool {
-	return h.isWritable && h.copy == nil && (h.base.Stat.Revision < revision || len(h.unread.ranges) > 0)
+	return h.isWritable && h.copy == nil && !h.expectsEmpty &&
+		(h.base.Stat.Revision < revision || len(h.unread.ranges) > 0)
 }
 
 // RecordReadElsewhere records that the program of h has read [start, end) of seen through another handle. It reports

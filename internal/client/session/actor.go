@@ -158,7 +158,8 @@ func (s *Session) listGuardFiles(h *openHandle) (files []model.InodeID) {
 		return s.listLockedFiles(h.listAuthors(), h.inode)
 	}
 	for index, writer := range h.listAuthors() {
-		locked := slices.Concat(s.listLockedFiles(s.listLineage(writer), h.inode), s.listOrphanedLockFiles(writer, h.inode))
+		locked := s.listLockedFiles(s.listLineage(writer), h.inode)
+		locked = append(locked, s.listOrphanedLockFiles(writer, h.inode)...)
 		if index == 0 {
 			files = locked
 		}

@@ -156,7 +156,9 @@ func (c *lockCall) advanceHandles(
 	advanced = append(advanced, h)
 	for _, other := range slices.Clone(h.inode.handles) {
 		isCurrent := other.IsAt(h.inode.newest.Revision) && !slices.ContainsFunc(h.inode.writers, other.isBehind)
-		if other == h || isCurrent && other.opener != c.caller.Actor || !isCurrent && !c.coversHandle(other) {
+		// A current writer must not advance again at its first use under the lock.
+		isRelevant := !isCurrent || other.IsWritable() && other.opener == c.caller.Actor
+		if other == h || !isRelevant || !c.coversHandle(other) {
 			continue
 		}
 		advance.HoldsLock = wasLocked || other.isLocked()

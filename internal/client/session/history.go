@@ -115,7 +115,8 @@ func (h *openHandle) listDependentWriters(reader ActorID) []*openHandle {
 		return nil
 	}
 	return h.inode.listWriters(func(writer *openHandle) bool {
-		return writer != h && writer.opener == reader && !writer.turn.isTaken && writer.DependsOnReads(h.Base().Stat.Revision)
+		isIdle := !writer.turn.isTaken
+		return writer != h && writer.opener == reader && isIdle && writer.DependsOnReads(h.Base().Stat.Revision)
 	})
 }
 

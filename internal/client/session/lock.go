@@ -28,7 +28,7 @@ type LockOptions struct {
 	// If it is nil, a conflicting request fails with status.WouldBlock.
 	Interrupt <-chan struct{}
 	// CoversFile reports whether a byte-range lock also advances another open of the file. It is asked only if that is
-	// outdated. If it is nil, those of the caller do.
+	// outdated, or another writer of the caller. If it is nil, those of the caller do.
 	CoversFile func(other *File) bool
 }
 

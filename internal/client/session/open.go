@@ -131,7 +131,8 @@ func (h *openHandle) canJoin(newest *model.Stat) bool {
 	// The saves of h, and the appends and edits in place of other hosts, are no reason for a second draft.
 	isEdited := h.State() == handle.Clean && newest.RewriteRevision <= h.Base().Stat.Revision
 	canFollow := h.State() == handle.Saving && h.Base().Stat.Revision+1 == newest.Revision ||
-		h.CanAdvanceTo(newest, byAppend) || isEdited && h.CanAdvanceTo(newest, handle.Advance{Cause: handle.BySharedLock})
+		h.CanAdvanceTo(newest, byAppend) ||
+		isEdited && h.CanAdvanceTo(newest, handle.Advance{Cause: handle.BySharedLock})
 	return h.Failure() == nil && !h.IsExcludedFrom(newest) && (isCurrent || canFollow)
 }
 
@@ -181,7 +182,8 @@ func (s *Session) saveAncestorHandles(ctx context.Context, caller Caller, id mod
 	if file == nil || s.config.SharesOpens {
 		return
 	}
-	for _, other := range file.listWriters(func(h *openHandle) bool { return h.IsVisible() && h.opener != caller.Actor }) {
+	isForeign := func(h *openHandle) bool { return h.IsVisible() && h.opener != caller.Actor }
+	for _, other := range file.listWriters(isForeign) {
 		if slices.Contains(s.listLineage(caller.Actor), other.opener) {
 			_ = other.save(ctx, &saveOptions{}) // Its own fsync or close reports the error.
 		}
@@ -227,7 +229,9 @@ func (s *Session) sendCreate(
 		return nil, err
 	}
 	ctx = s.guardChanges(ctx, start.caller.Actor)
-	s.runUnlocked(func() { reply, err = remote.SendMutation(ctx, s.remote, held, mountrpc.Create, request, &request.ID) })
+	s.runUnlocked(func() {
+		reply, err = remote.SendMutation(ctx, s.remote, held, mountrpc.Create, request, &request.ID)
+	})
 	if remote.IsOutcomeUnknown(err) {
 		s.undoCreate(held, request)
 		return nil, err

@@ -60,6 +60,11 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 	firstSequence := s.sequence
 	for _, weakened := range held.listWeakened(lock) {
 		firstSequence = min(firstSequence, weakened.firstSequence)
+		for _, writer := range held.inode.writers {
+			if writer.lockedTask == weakened.task && writer.authors.firstSequence != 0 {
+				add(writer, false)
+			}
+		}
 		for h := range cmp.Or(s.tasks[weakened.task], &task{}).guarded {
 			if h.isGuardedBy(weakened) {
 				add(h, false)

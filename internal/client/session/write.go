@@ -123,6 +123,9 @@ func (f *File) SetSize(caller Caller, size uint64) error {
 	return h.change(caller, span{offset: size}, func() error {
 		h.checkUnreadBytes(size, math.MaxUint64)
 		h.resize(h.getActor(caller), size, h.Resize)
+		if h.State() == handle.Clean && h.isUnderLock() {
+			h.ForgetTruncation()
+		}
 		return nil
 	})
 }
@@ -305,9 +308,11 @@ func (h *openHandle) applyChange(caller Caller, apply func() error) error {
 }
 
 func (h *openHandle) finishChange() {
-	if h.hasChanges() {
-		h.session.dirty.add(h)
+	if !h.hasChanges() { // The authors of a change without an effect must not count for later ones.
+		h.forgetChanges()
+		return
 	}
+	h.session.dirty.add(h)
 	if h.Kind() == handle.Appended || !h.IsVisible() && !h.IsNeverSaved() {
 		return
 	}
@@ -353,11 +358,11 @@ func (h *openHandle) recordAuthor(caller Caller) {
 	h.saving.closeFailure = noCloseFailure
 }
 
-// isGuardedBy reports whether the end of held, a lock on any file, saves h. The changes must be complete then: made by
-// its task alone and under that lock, or as records that each task must find saved after its unlock.
+// isGuardedBy reports whether the end of held, a lock on another file, saves h. Its changes must be made by that task
+// alone and under that lock, or be records that each task must find saved after its unlock.
 func (h *openHandle) isGuardedBy(held *grant) bool {
 	a, lockFile := &h.authors, held.holder.inode
-	if h.inode == lockFile || h.Kind() == handle.Appended {
+	if h.Kind() == handle.Appended {
 		return a.lastSequence > held.firstSequence
 	}
 	isOwn := a.task == held.task && a.firstSequence > held.firstSequence
