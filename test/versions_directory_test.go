@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -114,6 +115,13 @@ func TestHistoryIsReadOnly(t *testing.T) {
 	f.hosts[0].requireFailure("flock -s .duplexfs-versions/doc/* true", "No locks available")
 	f.hosts[0].runScript("df .duplexfs-versions/doc; cd .duplexfs-versions/doc; sync . *; cmp * ../../doc")
 	f.waitForTree(tree{"doc": "content"})
+}
+
+func TestRenameCannotReplaceTheHistory(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].runScript("mkdir forged")
+	require.ErrorIs(t, f.hosts[0].Rename("forged", ".duplexfs-versions"), syscall.EROFS)
+	require.Equal(t, "forged", f.hosts[1].runScript("ls -A"))
 }
 
 func TestKeyNamedLikeTheHistoryStaysReachable(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 )
 
 // The requests in this file have a fixed answer for the nodes of this package. None may be ENOSYS, after which the
@@ -47,7 +49,8 @@ func (fs *fileSystem) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name 
 }
 
 func (fs *fileSystem) Rename(cancel <-chan struct{}, input *fuse.RenameIn, source, target string) fuse.Status {
-	if isOwnNode(input.NodeId) || isOwnNode(input.Newdir) {
+	// An entry of that name would hide the histories, and could pass for them.
+	if isOwnNode(input.NodeId) || isOwnNode(input.Newdir) || target == protocol.VersionsDirectoryName {
 		return fuse.EROFS
 	}
 	return fs.RawFileSystem.Rename(cancel, input, source, target)
