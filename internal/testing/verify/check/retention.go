@@ -33,11 +33,30 @@ func (c *checker) isRetained(document *document, write *history.Operation) bool 
 // canBeRetained reports whether write can have met a possible race. The loser of a certain one needs a conflict copy.
 func (c *checker) canBeRetained(document *document, write *history.Operation) bool {
 	isExported := write.Side == history.File && len(c.positions[write.Value]) > 0
-	return isExported || document.workload == history.Tree ||
-		slices.ContainsFunc(document.mutations, func(mutation *history.Operation) bool {
-			canFollow := mutation != write && mutation.Side == history.File && mutation.GetCompletion() > write.Call
-			return canFollow && !c.isCertainRace(document, write, mutation)
-		})
+	if isExported || document.workload == history.Tree {
+		return true
+	}
+	absenceTime := c.findAbsenceTime(document, write)
+	return slices.ContainsFunc(document.mutations, func(mutation *history.Operation) bool {
+		canFollow := mutation != write && mutation.Side == history.File && mutation.GetCompletion() > write.Call
+		return canFollow && mutation.Call <= absenceTime && !c.isCertainRace(document, write, mutation)
+	})
+}
+
+// findAbsenceTime returns when a read on a mount first proved that write no longer had its name, or history.Never.
+// A mutation that begins later cannot have replaced write.
+func (c *checker) findAbsenceTime(document *document, write *history.Operation) time.Duration {
+	absenceTime, index := history.Never, findFirstIndex(c.positions[write.Value], write.Path)
+	for _, read := range document.reads {
+		if read.Side != history.File || read.Value <= 0 || read.Value == write.Value || read.Call <= write.Return {
+			continue
+		}
+		// An older version proves nothing about an upload, whose import can still follow.
+		if write.Side == history.File || index >= 0 && findFirstIndex(c.positions[read.Value], write.Path) > index {
+			absenceTime = min(absenceTime, read.Return)
+		}
+	}
+	return absenceTime
 }
 
 // isCertainRace reports whether the process of mutation has certainly replaced or removed upload without seeing it.

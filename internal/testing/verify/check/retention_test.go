@@ -199,6 +199,18 @@ func TestRetainedCopyIsNoAnswerToACertainRace(t *testing.T) {
 			b.addStaleSave()
 			b.addRetainedCopy(3)
 		},
+		"stale save before an unrelated unlink": func(b *builder) {
+			b.addStaleSave()
+			b.addRetainedCopy(3)
+			b.addRead(history.File, 2).Client = "h0/other"
+			b.addUnlink("h0/other")
+		},
+		"stale reader before an unrelated rewrite": func(b *builder) {
+			b.addSaveAfterStaleRead()
+			b.addRetainedCopy(2)
+			b.addRead(history.File, 3)
+			b.addBlindSave(history.Truncate, 4)
+		},
 		"stale save that takes the name": func(b *builder) {
 			b.addStaleSave()
 			b.addVersion(b.path, 3)
