@@ -63,6 +63,14 @@ func TestRacesWithExportedFilesFollowTheConflictRule(t *testing.T) {
 			"d/= d/a=3 d/a.retained=2"},
 		{"moved and edited object over an earlier PUT",
 			"PUT d/a; PUT d/t; wait .; rename d/t d/u; save d/u; rename d/u d/a", "d/a=4"},
+		{"moved and edited object of another shard over a PUT",
+			"PUT t; PUT d/a; wait .; rename t u; save u; rename u d/a", "d/a=4 d/a.retained=3"},
+		{"edits and renames directly after a copy in place",
+			"save t; COPY t t; chmod t; rename t u; rename u t; save t; rename t u; rename u t",
+			"d/a=1 t=4 t.retained=3"},
+		{"PUT after an election and a chmod", "save d/a; wait .; elect .; chmod d/a; PUT d/a", "d/a=3 d/a.retained=2"},
+		{"PUT of equal bytes long after a temporary file", "save d/a; save t; wait .; REPEAT d/a; rename t d/a",
+			"d/a=3 d/a.retained=4"},
 		{"temporary file that was copied in place", "save t; PUT d/a; COPY t t; " + longTime + "rename t d/a", "d/a=3 d/a.conflict=4"},
 		{"edits and renames after a copy in place",
 			"save t; COPY t t; wait .; chmod t; rename t u; rename u t; save t; rename t u; rename u t", "d/a=1 t=4"},
@@ -116,12 +124,11 @@ func TestLateWriteIsRepaired(t *testing.T) {
 	for _, test := range []struct{ name, program, expected string }{
 		{"creation after an unlink", "save b; remove b", "a=1"},
 		{"creation after a delete", "save b; DELETE b", "a=1"},
-		{"save over equal bytes", "COPY a b; save a; wait .; COPY b a", "a=4 b=2"},
+		{"save over equal bytes", "COPY a b; save a; wait .; COPY b a", "a=4 a.retained=1 b=2"},
 		{"delete of equal bytes", "remove a; REPEAT a", "a.conflict=2"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			require.Equal(t, test.expected, runSequentially(t, &lateWriteChooser{}, "list .; PUT a; wait .",
-				test.program))
+			require.Equal(t, test.expected, runSequentially(t, &lateWriteChooser{}, "list .; PUT a", test.program))
 		})
 	}
 }
