@@ -26,3 +26,10 @@ func TestKnownFlockOutlastsItsLastClose(t *testing.T) {
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
 	devclustertest.ExpectViolation(t, "K7", violation)
 }
+
+// The split depends on the order of concurrent requests, so this test only logs.
+func TestKnownBugVectoredAppendOfUntraceableWriterIsSplit(t *testing.T) {
+	f := startClusterWithoutTracing(t)
+	devclustertest.LogViolation(t, "mount/01", f.checkConcurrentAppends([]int{0, 0}, 12000, 100, `
+def append_record(descriptor, letter): return os.writev(descriptor, [letter * 20] * 600)`))
+}
