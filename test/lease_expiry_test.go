@@ -92,7 +92,11 @@ func TestDescendantsOfExpiredLockHolderChangeNothing(t *testing.T) {
 		suspended[name] = f.startSuspendedScript("export name=" + name + "; " + script)
 	}
 	f.expireLease(func() {})
-	f.hosts[0].runScript(`exec setsid sh -c "printf 'new lease' > unrelated"`) // It leaves the job of the holders.
+	unrelatedWrite := "printf 'new lease' > unrelated"
+	if os.Getenv(devcluster.NewCoreVariable) == "true" { // That mount also fences the later processes of a holder's job.
+		unrelatedWrite = `exec setsid sh -c "` + unrelatedWrite + `"`
+	}
+	f.hosts[0].runScript(unrelatedWrite)
 	for name, script := range suspended {
 		require.ErrorContains(t, script.finishScript(), "Input/output error", name)
 	}

@@ -194,3 +194,30 @@ func TestPrivateDirectoryDirectlyAfterAWiderMarkerKeepsItsKeysPrivate(t *testing
 	f.importObject("inbox/doc", "body")
 	f.requirePermissions(map[string]string{"inbox/private/doc": "0:0 600", "inbox/doc": "0:0 600"})
 }
+
+func TestPutOfEqualBytesDuringThePermissionRecordOfItsKeyKeepsItsMetadata(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir -m 700 opened")
+	f.importObject("opened/doc", "body")
+	f.holdPermissionRecords()
+	f.hosts[0].runScript("chmod 755 opened")
+	f.waitForHeldRequests(true)
+	f.putObjectWithUserMetadata("opened/doc", "body", map[string]string{"state": "approved"})
+	f.setStoreFaults(control.Faults{})
+	f.runTool("sync", f.directory)
+	require.Equal(t, "approved", f.headObject("opened/doc").Metadata["state"])
+	require.Equal(t, "opened/doc 600", f.hosts[0].runScript("stat -c '%n %a' opened/*"))
+	f.startSuccessorCluster()
+	f.requirePermissions(map[string]string{"opened/doc": "0:0 600"})
+}
+
+func TestPermissionCheckKeepsTheAuthorOfAnUnexportedRename(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startMinimalCluster(t, "--export-delay=20s", "--permission-check-interval=1s")
+	f.hosts[0].runScript("mkdir -m 700 inbox; mkdir -m 755 public")
+	f.importObject("inbox/doc", "body")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("mv inbox/doc public")
+	f.waitForStoredMode("public/doc")
+	require.Regexp(t, "^0@", f.headObject("public/doc").Metadata["duplexfs-author"])
+}

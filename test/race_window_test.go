@@ -90,13 +90,17 @@ func TestUploadThatBeginsDuringMultipartExportKeepsTheSave(t *testing.T) {
 	_, err := f.bucket.PutMultipart(t.Context(), "overlapping", []byte("object"), func() {
 		f.setStoreFaults(control.Faults{})
 		f.hosts[0].writeFile("sequential", "file")
-		f.runTool("sync", f.directory)
+		f.hosts[0].writeFile("large", saved)
+		f.runTool("drain")
 	})
 	require.NoError(t, err)
-	_, err = f.bucket.PutMultipart(t.Context(), "sequential", []byte("object"), func() {})
-	require.NoError(t, err)
-	f.waitForTree(tree{"overlapping": "object", "sequential": "object"})
-	f.requireRetainedCopies(retainedCopies{"overlapping": {saved}})
+	for _, key := range []string{"sequential", "large"} {
+		_, err = f.bucket.PutMultipart(t.Context(), key, []byte("object"), func() {})
+		require.NoError(t, err)
+	}
+	f.waitForTree(tree{"overlapping": "object", "sequential": "object", "large": "object"})
+	// The rank of an upload proves only that it began after the start of a multipart export.
+	f.requireRetainedCopies(retainedCopies{"overlapping": {saved}, "large": {saved}})
 }
 
 // startClusterWithSettableClocks returns the directory for testbuild.SetClockOffset.

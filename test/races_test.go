@@ -178,6 +178,7 @@ func TestPutThatRulesOutRaceLeavesNoConflictCopy(t *testing.T) {
 	f.putObject("later", "object")
 	f.runTool("sync", f.directory)
 	f.waitForTree(tree{"equal": "file", "later": "object"})
+	f.requireRetainedCopies(retainedCopies{"later": {"file"}})
 }
 
 func TestWritesThatLandAfterTheirRetriesAreRepaired(t *testing.T) {

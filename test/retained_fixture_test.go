@@ -103,15 +103,16 @@ func splitRetainedCopies(files tree) (ordinary, retained tree) {
 	return ordinary, retained
 }
 
-// findRetainedCopies fails unless each path in expected has a retained copy with its content.
+// findRetainedCopies fails unless each path in expected has exactly one retained copy with its content.
 func (f *fixture) findRetainedCopies(expected tree) error {
 	if len(expected) == 0 {
 		return nil
 	}
 	actual, err := f.readRetainedCopies()
 	for path, content := range expected {
-		if err == nil && !slices.Contains(actual[path], content) {
-			return fmt.Errorf("the retained copies %s lack %s=%q", actual, path, abbreviateContent(content))
+		matches := slices.DeleteFunc(slices.Clone(actual[path]), func(other string) bool { return other != content })
+		if err == nil && len(matches) != 1 {
+			return fmt.Errorf("the retained copies are %s, expected one %s=%q", actual, path, abbreviateContent(content))
 		}
 	}
 	return err

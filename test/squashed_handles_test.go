@@ -13,20 +13,25 @@ import (
 
 func TestSquashedHostSavesWhatItOpenedBeforeRootTookTheFile(t *testing.T) {
 	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -m 777 work; umask 0; echo -n base | tee work/edited work/raced work/log")
+	f.hosts[0].runScript("mkdir -m 777 work; umask 0; echo -n base | tee work/edited work/raced work/log work/rewritten")
 	host := f.addRestrictedHost(pki.Identity{RootSquash: true})
 	edited, raced := host.startWrite("work/edited", os.O_WRONLY, "1"), host.startWrite("work/raced", os.O_WRONLY, "1")
 	log := host.openFile("work/log", os.O_WRONLY|os.O_APPEND)
-	f.hosts[0].runScript("chmod 700 work; chmod 600 work/*; echo -n secret > work/raced; echo -n secret >> work/log")
+	rewritten := host.startWrite("work/rewritten", os.O_WRONLY|os.O_TRUNC, "1")
+	f.hosts[0].runScript(`chmod 700 work; chmod 600 work/*
+		echo -n secret | tee work/raced work/rewritten >> work/log`)
 	for _, file := range []*fileagent.File{raced, log} {
 		require.NoError(t, file.WriteAll([]byte("23")))
 		require.ErrorIs(t, file.Sync(), syscall.EIO, "the edit has lost to another file save")
 	}
-	for _, digit := range []string{"2", "3"} {
-		require.NoError(t, edited.WriteAll([]byte(digit)))
-		require.NoError(t, edited.Sync())
+	for _, file := range []*fileagent.File{edited, rewritten} {
+		for _, digit := range []string{"2", "3"} {
+			require.NoError(t, file.WriteAll([]byte(digit)))
+			require.NoError(t, file.Sync())
+		}
+		require.NoError(t, file.Close())
 	}
-	require.NoError(t, edited.Close())
+	require.Equal(t, "secret123", f.hosts[0].runScript("cat work/rewritten work/rewritten.conflict-*"))
 	require.Equal(t, "123e secret 123e basesecret base23",
 		f.hosts[0].runScript("cd work; echo $(cat edited) $(cat raced) $(cat raced.conflict-*) $(cat log) $(cat log.conflict-*)"))
 }

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -226,6 +227,22 @@ write_file(local + "archive", open(local + "old", "rb").read(size)); ` + unlinkL
 	})
 }
 
+func TestLogRotationWhoseHostLosesItsLeaseRetainsTheLineThatItsArchiveLacks(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.runTool("sync", f.directory)
+	releaseExports := f.holdExports("")
+	f.hosts[0].runScript("printf 0 > log")
+	log, rotator := f.hosts[1].openFile("log", appendFlags), f.startProcess(0)
+	require.NoError(t, rotator.Rename("log", "rotated"))
+	rotator.requireContent("rotated", "0")
+	require.NoError(t, errors.Join(log.WriteAll([]byte("1")), log.Close()))
+	f.expireLease(func() {})
+	require.NoError(t, rotator.Unlink("rotated"))
+	releaseExports()
+	f.waitForTree(tree{})
+	f.requireRetainedCopies(retainedCopies{"rotated": {"01"}})
+}
+
 func TestSaveOfAFileThatAnotherProcessHasRemovedIsRetained(t *testing.T) {
 	const prelude = `
 def save_bytes(content):
@@ -259,6 +276,13 @@ os.fsync(log)`,
 mapping[:3] = b"QQQ"; mapping.flush()`,
 			tree{"archive": "aaaa"}, retainedCopies{"log": {"aaaa", "QQQa"}},
 		},
+		"never-saved mapping": {`archiver = subprocess.Popen(["sh", "-ec", "read line; cp log archive; rm log"],
+    cwd=local, stdin=subprocess.PIPE)  # It starts first, because its execve would write the pages back.
+log = open_log(); os.ftruncate(log, 4); mapping = mmap.mmap(log, 4); mapping[:3] = b"QQQ"
+archiver.communicate(b"\n"); mapping.flush()`, tree{"archive": "QQQ\x00"}, retainedCopies{"log": {"QQQ\x00"}}},
+		"appender of an empty log": {`log = open_log(os.O_APPEND); write_file(remote + "log", b"0", os.O_APPEND)
+run_shell("mv log old; cp old archive"); save_bytes(b"1"); run_shell("rm old"); save_bytes(b"2")`,
+			tree{"archive": "0"}, retainedCopies{"old": {"01", "2"}}},
 		"shared with a reader": {`run_shell("exec 3> log 4< log; rm log; printf line >&3; cat <&4 > archive")`,
 			tree{"archive": "line"}, retainedCopies{"log": {"line"}}},
 		"removed by the writer": {
