@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
 
@@ -26,5 +28,19 @@ func (e *Entry) getMovedWrite() *ObjectWrite {
 	return &ObjectWrite{
 		Stamp: Stamp{Inode: e.Stat.Inode}, Revision: e.Stat.GetChangingImportRevision(), Object: source,
 		Kind: e.Stat.Kind, Attributes: e.Stat.Attributes, NeedsMetadata: e.NeedsMetadata,
+	}
+}
+
+// recordImportCopy follows the conflict copy of write at a name that its inode has left. If the inode is still on this
+// shard, its removal by the same stale reader then makes no second copy.
+func recordImportCopy(txn *statemachine.Txn, write *ObjectWrite) {
+	location, isRenamed := FindRenameTarget(txn, write.Stamp.Inode)
+	if !isRenamed || location.Directory.Home() != txn.Shard {
+		return
+	}
+	entry := LoadReferencedEntry(txn, model.FileRef{Location: location, Inode: write.Stamp.Inode})
+	if entry != nil && entry.State == EntryLive && entry.isLastImport(write) {
+		entry.Sync.HasImportCopy = true
+		PutEntry(txn, entry)
 	}
 }

@@ -260,6 +260,9 @@ func (v victim) makeConflictCopy(txn *statemachine.Txn, directory *Directory, na
 		return
 	}
 	v.write.preserve(txn, directory, name)
+	if v.role != roleMovedWrite && !v.isInEntry() {
+		recordImportCopy(txn, v.write)
+	}
 	switch {
 	case v.role == roleMovedWrite && v.entry == nil:
 		putVacantWrite(txn, directory, name+movedWriteSuffix, v.write)

@@ -188,3 +188,19 @@ func TestStampsOfVersionThreeEqualTheLoggedOnes(t *testing.T) {
 	logged := namespace.LoadEntry(h.States[root.Home()], document).Imported
 	require.Zero(t, logged.MaxAge, "the stamps in a logged WriteOrder lack this field")
 }
+
+func TestStaleReaderThatSavesThroughABackupMakesOneCopy(t *testing.T) {
+	h := newRaceHost(t, 4)
+	h.importObject(0)
+	stat := h.openFile(document).Snapshot.Stat
+	read := protocol.LastRead{Exists: true, ImportIndex: stat.ImportIndex, Inode: stat.Inode, Revision: stat.Revision}
+	h.importObject(0)
+	require.NoError(t, h.renameEntry(document, temporaryFile))
+	creation := protocol.CreateRequest{ID: h.newID(), Location: document, Kind: model.KindFile, LastRead: read}
+	_, err := runMutation(h, namespace.Create, namespace.CreateCommand{Request: creation})
+	require.NoError(t, err)
+	removal := protocol.RemoveRequest{ID: h.newID(), Location: temporaryFile, LastRead: read}
+	_, err = runMutation(h, namespace.Remove, namespace.RemoveCommand{Request: removal})
+	require.NoError(t, err)
+	require.Equal(t, []string{"conflict unseen-object"}, h.listCopies())
+}
