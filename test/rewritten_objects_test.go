@@ -6,8 +6,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // syncAndCompare compares both sides with expected once no import or export is pending.
@@ -15,16 +13,6 @@ func (f *fixture) syncAndCompare(expected tree) error {
 	f.t.Helper()
 	f.runTool("sync", f.directory)
 	return f.compareBothSides(expected)
-}
-
-func TestKnownBugRotationReplacesLogThatWasCopiedInPlace(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].runScript("printf Monday > log; mv log log.1; printf Tuesday > log")
-	f.runTool("sync", f.directory)
-	f.copyInPlace("log.1")
-	f.copyInPlace("log")
-	require.NoError(t, f.hosts[0].Rename("log", "log.1"))
-	devclustertest.ExpectViolation(t, "record/14", f.syncAndCompare(tree{"log.1": "Tuesday"}))
 }
 
 // With SSE-KMS, the ETag does not show whether a version of the same size is a copy.

@@ -53,6 +53,9 @@ func addRevision(txn *statemachine.Txn, entry *Entry, retained uint64, writes mo
 	stat := &entry.Stat
 	hasImportedBytes := entry.IsEditOfImport || stat.ImportRevision > 0 && stat.Revision == stat.ImportRevision && entry.Began == nil
 	entry.IsEditOfImport = txn.ClusterVersion >= 3 && hasImportedBytes && countBytes(writes.Clip(0, retained)) < retained
+	if !entry.IsEditOfImport {
+		entry.MovedImport = nil
+	}
 	stat.Revision++
 	entry.stampSave(txn)
 	for index := range writes {

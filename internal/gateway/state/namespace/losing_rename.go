@@ -93,7 +93,7 @@ func (e *Entry) takeContent(txn *statemachine.Txn, donor *Entry) {
 	stat.Attributes, stat.PermissionSource, stat.ImportIndex = donor.Stat.Attributes, donor.Stat.PermissionSource, donor.Stat.ImportIndex
 	e.NeedsMetadata, e.ExtendedAttributes, e.Conflict, e.Writer = donor.NeedsMetadata, donor.ExtendedAttributes, donor.Conflict, donor.Writer
 	e.Began, e.Imported, e.Superseded, e.FirstStamp, e.FirstMove = donor.Began, donor.Imported, donor.Superseded, donor.FirstStamp, donor.FirstMove
-	e.SaveTime = donor.SaveTime
+	e.SaveTime, e.MovedImport = donor.SaveTime, nil
 	e.adoptImportStamps(txn, donor.Stat.Inode)
 	if donor.isLastImport(donor.Superseded) {
 		e.Superseded.ImportRevision = stat.ImportRevision

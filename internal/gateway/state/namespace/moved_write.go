@@ -12,7 +12,8 @@ import (
 // movedWriteSuffix follows the name in the row of tableVacantWrite that has its moved write.
 const movedWriteSuffix = "/"
 
-// getMovedWrite returns the object write that e, which may be nil, has brought from another name and still has, or nil.
+// getMovedWrite returns the object write that e, which may be nil, has brought from another name and still has bytes
+// of, or nil.
 func (e *Entry) getMovedWrite() *ObjectWrite {
 	if !e.IsVisible() || e.Imported != nil || e.FirstStamp == nil || e.Sync.HasImportCopy ||
 		e.isLastImport(e.Superseded) {
@@ -22,7 +23,10 @@ func (e *Entry) getMovedWrite() *ObjectWrite {
 	if source == nil && e.Stat.Revision == revision && len(e.Extents) == 1 { // A link has no object of its own before its export.
 		source = e.Extents[0].Object
 	}
-	if source == nil || source.Size == 0 || e.Stat.AppendBase > revision || e.Writer == keytable.WriterGateway {
+	if e.Stat.AppendBase > revision { // An edit in place has followed, and its export replaces Source.
+		source = e.MovedImport
+	}
+	if source == nil || source.Size == 0 || e.Writer == keytable.WriterGateway {
 		return nil
 	}
 	return &ObjectWrite{

@@ -102,13 +102,17 @@ func (e *Entry) isLastImport(write *ObjectWrite) bool {
 
 // supersede records that e has a name whose last object write is write, which may be nil, but not its content.
 func (e *Entry) supersede(write *ObjectWrite) {
+	own := e.getObjectWrite()
+	if e.isLastImport(own) && !e.isLastImport(write) {
+		e.MovedImport = own.Object
+	}
 	e.FirstStamp = e.getImportStamp()
 	e.Imported, e.Superseded, e.Stat.ImportIndex = nil, write, write.getIndex()
 }
 
 // stampImport records that the content of e is an object write.
 func (e *Entry) stampImport(txn *statemachine.Txn) {
-	e.SaveTime = nil
+	e.SaveTime, e.MovedImport = nil, nil
 	e.Creator, e.Began, e.FirstMove, e.FirstStamp, e.Imported, e.Superseded = 0, nil, nil, nil, makeStamp(txn), nil
 	e.Imported.Inode, e.Stat.ImportIndex = e.Stat.Inode, e.getObjectWrite().getIndex()
 	e.Writer = keytable.WriterObjectClient

@@ -93,6 +93,8 @@ type Entry struct {
 	IsEditOfImport bool
 	// SaveTime is that of the last change of the content by a file program. It is nil for an object write.
 	SaveTime *model.ShardTime
+	// MovedImport is the version of the last import, from when the inode leaves that name until no byte of it remains.
+	MovedImport *model.ObjectRef
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

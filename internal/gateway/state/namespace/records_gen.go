@@ -358,8 +358,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 33
-	o = append(o, 0xdc, 0x0, 0x21)
+	// array header, size 34
+	o = append(o, 0xdc, 0x0, 0x22)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -545,6 +545,15 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.SaveTime.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "SaveTime")
+			return
+		}
+	}
+	if z.MovedImport == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.MovedImport.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MovedImport")
 			return
 		}
 	}
@@ -1064,6 +1073,25 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.MovedImport = nil
+		} else {
+			if z.MovedImport == nil {
+				z.MovedImport = new(model.ObjectRef)
+			}
+			bts, err = z.MovedImport.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MovedImport")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1149,6 +1177,11 @@ func (z *Entry) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.SaveTime.Msgsize()
+	}
+	if z.MovedImport == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.MovedImport.Msgsize()
 	}
 	return
 }

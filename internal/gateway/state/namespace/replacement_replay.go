@@ -225,9 +225,9 @@ func preserveUnreadAppends(txn *statemachine.Txn, directory *Directory, entry *E
 	createConflictCopy(txn, directory, entry.location.Name, unread, entry.Sync.getAuthor(), CauseFileRemoval)
 }
 
-// getReplayedMovedWrite is getMovedWrite, but nil for an inode that has returned to a name after an import at another.
+// getReplayedMovedWrite is getMovedWrite, but nil after an edit in place, or a return from an import at another name.
 func (e *Entry) getReplayedMovedWrite() *ObjectWrite {
-	if e.Superseded != nil && e.Superseded.Stamp.Inode == e.Stat.Inode {
+	if e.Superseded != nil && e.Superseded.Stamp.Inode == e.Stat.Inode || e.Stat.AppendBase > e.Stat.ImportRevision {
 		return nil
 	}
 	return e.getMovedWrite()
