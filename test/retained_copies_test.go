@@ -219,6 +219,7 @@ func TestRecoveryKeepsPendingCopiesAndTheRaceWindow(t *testing.T) {
 	large := generateContent(1, 2<<20)
 	f.hosts[0].writeFile("removed", large)
 	f.hosts[0].runScript("rm removed")
+	f.runTool("node", "wait") // The survivor must have the unlink.
 	f.cluster.Gateways[1].Kill()
 	f.cluster.Gateways[2].Kill()
 	f.putObject("during", "object")

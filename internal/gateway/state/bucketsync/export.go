@@ -124,6 +124,7 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	}
 	if export.ForwardCount == 0 || key == object.Key { // Otherwise the export to key must still inherit that name's metadata.
 		entry.Sync.Replaced, entry.Sync.Fallbacks, entry.Sync.OriginalKey, entry.Sync.OriginalBase = nil, nil, "", nil
+		entry.Sync.ReplacedPermissions = nil
 	}
 	entry.Sync.LinkedObject = nil
 	entry.ReferToExport(txn, export.Revision, object)

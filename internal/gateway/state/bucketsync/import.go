@@ -94,7 +94,9 @@ func dropDeletedFile(txn *statemachine.Txn, directory *namespace.Directory, entr
 func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry, request *keytable.Import) *namespace.Entry {
 	attributes, hasPrevious := resolveImportedAttributes(txn, directory, location, entry, request)
 	// The file that the version replaces has left with its directory, so only the bucket has its permissions.
-	replacesMovedFile := entry == nil && !hasPrevious && request.Previous != "" && request.Missing&protocol.SetPermissions != 0 &&
+	replacesOtherFile := hasOtherFileAtKey(txn, entry, request)
+	hasLeft := entry == nil && !hasPrevious || replacesOtherFile && entry.Sync.ReplacedPermissions == nil
+	replacesMovedFile := hasLeft && request.Previous != "" && request.Missing&protocol.SetPermissions != 0 &&
 		!request.Mode.IsRecovery() && txn.ClusterVersion >= 3
 	vacatedWrites := namespace.FindVacatedWrites(txn, directory, location, entry, request.Previous != "")
 	if entry != nil && entry.Stat.Kind != request.Kind { // an inode never changes its kind
@@ -124,7 +126,9 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 		entry.Writer = request.Writer
 	}
 	entry.Superseded = vacatedWrites
-	if isRevived {
+	if replacesOtherFile && replacesMovedFile { // The permissions are not known yet.
+		entry.Stat.CreationRevision = entry.Stat.Revision
+	} else if isRevived || replacesOtherFile {
 		entry.ExcludeOlderHandles(txn, attributes)
 	}
 	entry.Change++
@@ -146,6 +150,15 @@ func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, locat
 	entry.StampImportDelay(txn, request)
 	request.Stamp = entry.EncodeImportStamp()
 	return entry
+}
+
+// hasOtherFileAtKey reports whether request replaces the version of a file that had the name before entry, which may be
+// nil.
+func hasOtherFileAtKey(txn *statemachine.Txn, entry *namespace.Entry, request *keytable.Import) bool {
+	if txn.ClusterVersion < 4 || !entry.IsVisible() || entry.Stat.Kind != request.Kind || request.Previous == "" {
+		return false
+	}
+	return entry.Sync.Source == nil || entry.Sync.Source.Key != request.Key
 }
 
 // mayReplaceUnreadObject reports whether request can depend on permissions that no gateway has read. replaced may be nil.
@@ -180,6 +193,9 @@ func resolveImportedAttributes(txn *statemachine.Txn, directory *namespace.Direc
 	var previous *model.Attributes
 	if replaced != nil && replaced.Stat.Kind == request.Kind && (!replaced.NeedsMetadata || replaced.Sync.KeepsPermissions) {
 		previous = &replaced.Stat.Attributes
+		if request.Previous != "" && !request.Mode.IsRecovery() {
+			previous = new(replaced.GetKeyAttributes())
+		}
 	} else if replaced == nil && request.Kind == model.KindFile && request.Previous != "" {
 		if former := namespace.TakeFormerFile(txn, location); former != nil {
 			previous = &former.Attributes

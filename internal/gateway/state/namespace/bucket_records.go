@@ -69,6 +69,8 @@ type EntrySync struct {
 	// HasMovedPredecessor means, in an entry that needs metadata, that a version below Source belongs to a file that
 	// has left with its directory. Only a permission record can still have the permissions of that version.
 	HasMovedPredecessor bool
+	// ReplacedPermissions are those of the file that had the name before, until the inode is exported to that key.
+	ReplacedPermissions *model.Attributes
 }
 
 // PermissionChange selects the permissions that file programs have set, the last one at Time.

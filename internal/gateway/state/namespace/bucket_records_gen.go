@@ -570,8 +570,8 @@ func (z *DirectorySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -694,6 +694,15 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasMovedPredecessor)
+	if z.ReplacedPermissions == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ReplacedPermissions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacedPermissions")
+			return
+		}
+	}
 	return
 }
 
@@ -1180,6 +1189,25 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ReplacedPermissions = nil
+		} else {
+			if z.ReplacedPermissions == nil {
+				z.ReplacedPermissions = new(model.Attributes)
+			}
+			bts, err = z.ReplacedPermissions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacedPermissions")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1259,6 +1287,11 @@ func (z *EntrySync) Msgsize() (s int) {
 		s += z.LinkedObject.Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.ReplacedPermissions == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ReplacedPermissions.Msgsize()
+	}
 	return
 }
 

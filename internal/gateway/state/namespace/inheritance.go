@@ -24,9 +24,21 @@ func makeFormerFileKey(generation uint64, location model.Location) []byte {
 // recordFormerFile runs before a file program takes entry from its name.
 func recordFormerFile(txn *statemachine.Txn, entry *Entry) {
 	if origins := entry.Sync.listOrigins(); len(origins) > 0 && entry.Stat.Kind == model.KindFile {
-		former := &FormerFile{Object: origins[0], Attributes: entry.Stat.Attributes, Fallbacks: origins[1:]}
+		former := &FormerFile{Object: origins[0], Attributes: entry.GetKeyAttributes(), Fallbacks: origins[1:]}
 		kv.SetRecord(txn, makeFormerFileKey(GetGeneration(txn), entry.location), former)
 	}
+}
+
+// GetKeyAttributes returns the attributes that a write over the current version of the key of e keeps. Until the export
+// of e, that version is another file's, whose permissions the object client relies on. The mode is no wider than
+// either.
+func (e *Entry) GetKeyAttributes() model.Attributes {
+	attributes := e.Stat.Attributes
+	if e.Sync.ReplacedPermissions != nil {
+		protocol.SetPermissions.Copy(&attributes, e.Sync.ReplacedPermissions)
+		attributes.RestrictMode(e.Stat.Attributes)
+	}
+	return attributes
 }
 
 // listOrigins returns the versions that can have the metadata of the entry, in the order of their precedence.
@@ -104,7 +116,11 @@ func inheritObjectMetadata(txn *statemachine.Txn, entry *Entry) {
 	if entry.Stat.Kind != model.KindFile {
 		return
 	}
+	entry.Sync.ReplacedPermissions = nil
 	if former := TakeFormerFile(txn, entry.location); former != nil {
+		if txn.ClusterVersion >= 4 {
+			entry.Sync.ReplacedPermissions = new(former.Attributes.GetPermissions())
+		}
 		entry.Sync.prependOrigins(append([]model.ObjectRef{former.Object}, former.Fallbacks...)...)
 	} else if write := entry.Superseded; write != nil && write.Object != nil { // The name has been vacant for minutes.
 		entry.Sync.prependOrigins(*write.Object)

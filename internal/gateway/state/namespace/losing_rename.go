@@ -51,6 +51,11 @@ func installLosingFile(txn *statemachine.Txn, directory *Directory, rename *Pend
 	if !isLink {
 		entry.yieldToWinner(txn, directory, donor)
 	}
+	// The target's directory can have denied the winner to the users of the inode's open handles.
+	if txn.ClusterVersion >= 4 && rename.Command.Request.Source.Directory != directory.ID {
+		entry.Stat.CreationRevision = entry.Stat.Revision
+		PutEntry(txn, entry)
+	}
 	decideRename(txn, rename, newResult(protocol.OutcomeConflict, entry))
 	if isLink {
 		renameLost.Send(txn, txn.Shard, &LostRename{File: entry.GetRef(), Winner: *donor})
