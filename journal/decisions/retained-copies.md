@@ -39,6 +39,14 @@ The state machine cannot see a directory's ancestors. The exporter therefore wal
 on it denies. If the path no longer ends in the same directory, only the owner keeps access. A `chmod` that opens a directory between the
 removal and the export can leave the file's own group and other bits on the copy. `.duplexfs-versions` ignores those bits.
 
+A directory keeps its former prefix until the walk of a move reaches it. An independent test found copies under that former path, where a host with a
+certificate for it could read them. Correcting the key at the export fails if the directory is gone by then, and cannot tell a rename before the copy from one after it.
+So a request that would retain is reverted once, and repeated after the gateway has refreshed the prefix. Only those requests pay the second commit.
+A truncation that is published at the end of a lease has no gateway to ask, and can still use the former prefix.
+
+The same test found that a PUT without attributes took the owner and mode of the file that it beat, although it had replaced another file's version.
+An entry now carries that file's permissions until its export.
+
 ### Confirming HEADs
 
 Each export was followed by three HEADs and three commits, to prove that it was still current at the end of a short window. A wrong guess

@@ -49,6 +49,7 @@ type mutation struct {
 func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileReply, error) {
 	origin, id, location := m.command.GetHeader()
 	*origin = makeOrigin(c.identity)
+	origin.CanRefreshPrefix = true
 	if err := c.admitMutation(ctx, m, id); err != nil {
 		return nil, err
 	}
@@ -69,6 +70,12 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 			origin.PreparedDirectory = result.Reply.Snapshot.Stat.Inode
 			if m.prepare != nil {
 				err = m.prepare(ctx, origin.PreparedDirectory)
+			}
+		case result.UncheckedDirectory != 0:
+			origin.Attempt, origin.CanRefreshPrefix = result.NextAttempt, false
+			_, err = c.Syncer.GetPrefix(ctx, result.UncheckedDirectory)
+			if status.Is(err, status.Stale) { // The directory is gone, which the next attempt reports.
+				err = nil
 			}
 		case result.Unordered != nil:
 			origin.Attempt = result.NextAttempt

@@ -33,6 +33,8 @@ type Origin struct {
 	IsSquashed bool
 	// IsDirectoryProtected means that a squashed host may add no name to the directory of a save with a BaseSnapshot.
 	IsDirectoryProtected bool
+	// CanRefreshPrefix means that the gateway answers Result.UncheckedDirectory, and has not done so yet.
+	CanRefreshPrefix bool
 }
 
 // CreateCommand is the request of Create.
@@ -108,6 +110,8 @@ type Result struct {
 	SourcePrefix string
 	// MovedObject is that of the entry.
 	MovedObject uint64
+	// UncheckedDirectory, with StepRetry, asks the gateway to give that directory the prefix of its current path.
+	UncheckedDirectory model.InodeID
 }
 
 // RootSettings is the request of CreateRoot.

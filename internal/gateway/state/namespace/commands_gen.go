@@ -731,8 +731,8 @@ func (z *LockList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Host)
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendUint32(o, z.Attempt)
@@ -754,6 +754,7 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasAwaitedExport)
 	o = msgp.AppendBool(o, z.IsSquashed)
 	o = msgp.AppendBool(o, z.IsDirectoryProtected)
+	o = msgp.AppendBool(o, z.CanRefreshPrefix)
 	return
 }
 
@@ -849,6 +850,14 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CanRefreshPrefix, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CanRefreshPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -869,7 +878,7 @@ func (z *Origin) Msgsize() (s int) {
 	} else {
 		s += z.Order.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1540,8 +1549,8 @@ func (z *RenameQueue) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint32(o, z.NextAttempt)
@@ -1574,6 +1583,11 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendString(o, z.SourcePrefix)
 	o = msgp.AppendUint64(o, z.MovedObject)
+	o, err = z.UncheckedDirectory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UncheckedDirectory")
+		return
+	}
 	return
 }
 
@@ -1712,6 +1726,14 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.UncheckedDirectory.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UncheckedDirectory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1738,7 +1760,7 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Unordered.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.SourcePrefix) + msgp.Uint64Size
+	s += msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.SourcePrefix) + msgp.Uint64Size + z.UncheckedDirectory.Msgsize()
 	return
 }
 

@@ -41,7 +41,14 @@ func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 	if order == writeOverlapsSource && target.IsVisible() && !target.Unsaved {
 		r.action = actionLoseRename
 	}
+	savepoint, eventCount := txn.GetSavepoint(), len(txn.Events)
 	preserveReplacedContent(txn, directory, request.Target, target, write, r)
+	retry := requireCurrentPrefix(&rename.Command.Origin, txn.Events[eventCount:])
+	if retry != nil {
+		txn.RevertTo(savepoint)
+		decideRename(txn, rename, retry)
+		return true
+	}
 	source.Sync.PathImportIndex, source.Creator = request.LastRead.PathImportIndex, 0
 	if source.Conflict != nil {
 		source.Began, source.FirstMove, source.Writer = makeStamp(txn), nil, keytable.WriterObjectClient

@@ -204,3 +204,24 @@ func TestStaleReaderThatSavesThroughABackupMakesOneCopy(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"conflict unseen-object"}, h.listCopies())
 }
+
+func TestRequestThatRetainsWaitsForTheCurrentPrefixOfItsDirectory(t *testing.T) {
+	h := newRaceHost(t, 4)
+	directory := h.createRemoteDirectory()
+	older, saved := locate(directory, "older"), locate(directory, "saved")
+	h.createFile(older, "older")
+	h.createFile(saved, "saved")
+	origin := h.origin
+	origin.CanRefreshPrefix = true
+	removal := protocol.RemoveRequest{ID: h.newID(), Location: saved}
+	result := mustCall(h.simulation, namespace.Remove.Operation, directory.Home(),
+		&namespace.RemoveCommand{Origin: origin, Request: removal})
+	require.Equal(t, directory, result.UncheckedDirectory)
+	rename := protocol.RenameRequest{ID: h.newID(), Source: older, Target: saved}
+	mustCall(h.simulation, namespace.Rename.Operation, directory.Home(), &namespace.RenameCommand{Origin: origin,
+		Request: rename})
+	result = mustCall(h.simulation, namespace.AwaitResult.Operation, directory.Home(), &rename.ID)
+	require.Equal(t, directory, result.UncheckedDirectory)
+	require.Equal(t, "older saved", h.readFile(older)+" "+h.readFile(saved))
+	require.Empty(t, namespace.ListRetainedCopies(h.States[directory.Home()], "", 1))
+}

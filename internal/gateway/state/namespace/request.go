@@ -72,11 +72,16 @@ func applyOnce[M Mutation](apply func(*statemachine.Txn, M) (*Result, error)) fu
 			late.NextAttempt = origin.Attempt
 			return late, nil
 		}
-		savepoint := txn.GetSavepoint()
+		savepoint, eventCount := txn.GetSavepoint(), len(txn.Events)
 		result, err := apply(txn, command)
 		// Later entries of an older log count the ids and messages of its failed commands.
 		if err != nil && txn.ClusterVersion >= 4 {
 			txn.RevertTo(savepoint)
+		}
+		retry := requireCurrentPrefix(origin, txn.Events[eventCount:])
+		if retry != nil {
+			txn.RevertTo(savepoint)
+			result = retry
 		}
 		switch {
 		case isTransient(err):

@@ -40,6 +40,8 @@ type CopyRetained struct {
 	Key      string
 	Size     uint64
 	Conflict Conflict
+	// Directory is that of the RetainedCopy.
+	Directory model.InodeID
 }
 
 // The operations on retained copies. A key belongs to the shard that keytable.GetShard returns.
@@ -72,7 +74,22 @@ func retainContent(txn *statemachine.Txn, directory *Directory, name string, sou
 	record := &RetainedCopy{Key: key, Conflict: conflict, Directory: directory.ID, Source: *source}
 	kv.SetRecord(txn, makeRetainedCopyKey(key), record)
 	keytable.SendNotices(txn, keytable.Notice{Key: key})
-	txn.Emit(CopyRetained{Key: key, Size: source.Snapshot.Stat.Size, Conflict: conflict})
+	txn.Emit(CopyRetained{Key: key, Size: source.Snapshot.Stat.Size, Conflict: conflict, Directory: directory.ID})
+}
+
+// requireCurrentPrefix returns the result that repeats a request whose events include a retained copy, or nil. The
+// caller then reverts the request. A directory keeps its former prefix until the walk of a move reaches it, and a copy
+// under that prefix would be within the reach of hosts that never had its content.
+func requireCurrentPrefix(origin *Origin, events []any) *Result {
+	for _, event := range events {
+		retained, isRetained := event.(CopyRetained)
+		if isRetained && origin.CanRefreshPrefix && retained.Directory != model.RootDirectory {
+			result := newFailure(statemachine.NewPending(0, "the prefix of the directory is not checked yet"))
+			result.UncheckedDirectory = retained.Directory
+			return result
+		}
+	}
+	return nil
 }
 
 // describeContent returns the argument of retainContent for the current revision of e.

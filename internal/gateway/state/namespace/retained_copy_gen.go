@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyRetained) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Key"
-	o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
+	o = append(o, 0x84, 0xa3, 0x4b, 0x65, 0x79)
 	o = msgp.AppendString(o, z.Key)
 	// string "Size"
 	o = append(o, 0xa4, 0x53, 0x69, 0x7a, 0x65)
@@ -21,6 +21,13 @@ func (z *CopyRetained) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Conflict.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Conflict")
+		return
+	}
+	// string "Directory"
+	o = append(o, 0xa9, 0x44, 0x69, 0x72, 0x65, 0x63, 0x74, 0x6f, 0x72, 0x79)
+	o, err = z.Directory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Directory")
 		return
 	}
 	return
@@ -62,6 +69,12 @@ func (z *CopyRetained) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Conflict")
 				return
 			}
+		case "Directory":
+			bts, err = z.Directory.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Directory")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -76,7 +89,7 @@ func (z *CopyRetained) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyRetained) Msgsize() (s int) {
-	s = 1 + 4 + msgp.StringPrefixSize + len(z.Key) + 5 + msgp.Uint64Size + 9 + z.Conflict.Msgsize()
+	s = 1 + 4 + msgp.StringPrefixSize + len(z.Key) + 5 + msgp.Uint64Size + 9 + z.Conflict.Msgsize() + 10 + z.Directory.Msgsize()
 	return
 }
 
