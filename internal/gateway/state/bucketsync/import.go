@@ -45,7 +45,7 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 	if isMarkerKey {
 		importMarker(txn, directory, request, request.Version.Exists() && !isFile)
 	}
-	formerSource := findFormerSource(entry, request)
+	formerSource, replacesOtherFile := findFormerSource(entry, request), hasOtherFileAtKey(txn, entry, request)
 	if isFile && entry.IsVisible() && entry.Stat.Kind == request.Kind {
 		entry.RestrictSkippedPermissions(txn, &request.Attributes, request.Skipped, entry.Sync.RefersTo(request.Key, request.Previous))
 	}
@@ -63,7 +63,7 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 		}
 	}
 	if isFile {
-		entry = replaceContent(txn, directory, location, entry, request)
+		entry = replaceContent(txn, directory, location, entry, request, replacesOtherFile)
 		entry.Sync.Change, entry.Sync.Revision = entry.Change, entry.Stat.Revision
 		entry.Sync.FormerSource = formerSource
 		namespace.PutEntry(txn, entry)
@@ -91,10 +91,13 @@ func dropDeletedFile(txn *statemachine.Txn, directory *namespace.Directory, entr
 }
 
 // replaceContent gives entry, or a new entry if that is nil, the imported version. The caller stores it.
-func replaceContent(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry, request *keytable.Import) *namespace.Entry {
+// replacesOtherFile is the result of hasOtherFileAtKey from before any conflict copy of entry.
+func replaceContent(
+	txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry,
+	request *keytable.Import, replacesOtherFile bool,
+) *namespace.Entry {
 	attributes, hasPrevious := resolveImportedAttributes(txn, directory, location, entry, request)
 	// The file that the version replaces has left with its directory, so only the bucket has its permissions.
-	replacesOtherFile := hasOtherFileAtKey(txn, entry, request)
 	hasLeft := entry == nil && !hasPrevious || replacesOtherFile && entry.Sync.ReplacedPermissions == nil
 	replacesMovedFile := hasLeft && request.Previous != "" && request.Missing&protocol.SetPermissions != 0 &&
 		!request.Mode.IsRecovery() && txn.ClusterVersion >= 3
@@ -177,7 +180,8 @@ func mayReplaceUnreadObject(directory *namespace.Directory, replaced *namespace.
 // recoverVersion stores a shadowed version as a file that needs an export.
 func recoverVersion(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry, request *keytable.Import) {
 	if request.Mode == keytable.ImportRestored && !entry.IsVisible() {
-		namespace.CommitChange(txn, directory, replaceContent(txn, directory, location, entry, request), namespace.BucketAuthor)
+		restored := replaceContent(txn, directory, location, entry, request, false)
+		namespace.CommitChange(txn, directory, restored, namespace.BucketAuthor)
 		return
 	}
 	if restoreBelowPermissionCopy(txn, directory, location, entry, request) {

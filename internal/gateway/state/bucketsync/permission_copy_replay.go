@@ -26,7 +26,7 @@ func restoreBelowPermissionCopy(
 		return false
 	}
 	namespace.ReleaseSource(txn, entry)
-	restored := replaceContent(txn, directory, location, entry, request)
+	restored := replaceContent(txn, directory, location, entry, request, false)
 	namespace.CommitChange(txn, directory, restored, namespace.PermissionAuthor)
 	return true
 }

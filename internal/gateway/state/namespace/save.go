@@ -28,6 +28,9 @@ const CauseKilledWriter = "killed-writer"
 
 func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	request := &command.Request
+	if request.Handover != nil { // A waiter relies on this very command.
+		command.Origin.CanRefreshPrefix = false
+	}
 	if request.OnlyRetains {
 		return retainRemovedSave(txn, command)
 	}
