@@ -58,3 +58,25 @@ os.write(doc, b"B")
 fcntl.flock(lock, fcntl.LOCK_UN)
 require_equal(read_file(remote + "doc"), b"BB")`)
 }
+
+func TestUnlockEndsTheTruncationOfAFileThatWasAlreadyEmpty(t *testing.T) {
+	for _, lockName := range []string{"queue", "lock"} {
+		t.Run(lockName, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.runPython(`
+def run_locked(directory, change):
+    lock = os.open(directory + "` + lockName + `", os.O_RDWR)
+    fcntl.lockf(lock, fcntl.LOCK_EX)
+    change()
+    fcntl.lockf(lock, fcntl.LOCK_UN)
+
+for name in ("queue", "lock"):
+    write_file(local + name, b"")
+queue = os.open(local + "queue", os.O_RDWR)
+run_locked(local, lambda: os.ftruncate(queue, 0))
+run_locked(remote, lambda: write_file(remote + "queue", b"AAAA", 0))
+run_locked(local, lambda: os.pwrite(queue, b"B", 0))`)
+			f.waitForTree(tree{"queue": "BAAA", "lock": ""})
+		})
+	}
+}

@@ -105,9 +105,9 @@ func (m *model) advanceReaders(locked *file, isHolder bool) {
 			if len(newer) == 0 || slices.ContainsFunc(newer, func(saved revision) bool { return saved.isRewrite }) {
 				continue
 			}
-			edits := f.listEditsAfter(h.base)
-			if len(edits) > 0 && m.isGuardedBy(edits, []*file{locked}) || m.isGuardedBy(newer, []*file{locked}) {
-				m.rejectIf(!m.isGuardedBy(newer, []*file{locked})) // Has each revision that keeps every byte only appended?
+			edits, lockFiles := f.listEditsAfter(h.base), []*file{locked}
+			if len(edits) > 0 && m.isGuardedBy(edits, lockFiles) || m.isGuardedBy(newer, lockFiles) {
+				m.rejectIf(!m.isGuardedBy(newer, lockFiles)) // Has each revision that keeps every byte appended?
 				// Does a request for bytes that are locked acquire a lock? Has the handle followed the earlier appends?
 				m.rejectIf(isHolder || f.remover != nil || h.isUnknown || h.isLagging)
 				m.advanceHandle(h)

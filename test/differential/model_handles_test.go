@@ -87,6 +87,8 @@ type handle struct {
 	hasUnsyncedAppends bool
 	// renumberCount is that of the file after the open.
 	renumberCount int
+	// mayHaveSettled means that a save under a lock has followed the truncation of an empty file.
+	mayHaveSettled bool
 	// isCreator means that the creation of the file is unsaved.
 	isCreator bool
 	// expectsEmpty means that the handle has created or truncated an empty file, and has read no byte since.
@@ -211,6 +213,8 @@ func (m *model) advanceHandle(h *handle) {
 	m.rejectIf(h.conflictCopy != nil)                                                     // Only a lock of its own is said to end the saves to the copy.
 	m.rejectIf(h.isRemovedByOtherHost() && (h.isStale() || h.expectsEmpty && h.base > 0)) // Only the host that removed a file has its newest revision.
 	if h.written == 0 && !h.isResized {
+		// Was that lock the handle's?
+		m.rejectIf(h.mayHaveSettled && h.expectsEmpty && h.wasEmptied && h.file.getNewestContent() != "")
 		h.hasUnreadBase = h.hasUnreadBase || h.expectsEmpty && h.wasEmptied
 		m.resetHandle(h)
 	}
@@ -374,7 +378,7 @@ func (m *model) saveHandle(h *handle) {
 		m.rejectIf(h.expectsEmpty && h.hasSibling(func(other *handle) bool {
 			return other.isWritable() && other.base < len(f.revisions)-1 && m.caller.isOrDescendsFrom(other.opener)
 		}))
-		h.writers = nil
+		h.writers, h.mayHaveSettled = nil, h.mayHaveSettled || h.expectsEmpty && m.mayHoldLock(h)
 		return
 	}
 	// The order of two saves in one call, or of a save and a pending append, is open.

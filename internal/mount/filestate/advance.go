@@ -39,7 +39,7 @@ func (h *Handle) replaceEmptyDraft(newer *model.Snapshot, counter *uint64) {
 
 // findEmptyDraft requires that h has no writes. It returns nil if its user does not expect an empty file.
 func (h *Handle) findEmptyDraft() *draft {
-	if (h.phase != Clean || h.wasTouched) && h.retained == 0 {
+	if (h.phase != Clean || h.wasTouched) && h.retained == 0 && !h.isTouchSettled {
 		return new(h.draft)
 	}
 	return h.emptyDraft

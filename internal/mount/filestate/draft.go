@@ -60,6 +60,8 @@ type draft struct {
 	isDisowned bool
 	// wasTouched means that the phase was Touched until its modification time was published, or that a create with O_TRUNC was saved without bytes.
 	wasTouched bool
+	// isTouchSettled means that a lock holder has asked for a save since then, so the truncation no longer races.
+	isTouchSettled bool
 	// hasProvisionalSave means that the gateway may publish a truncation of the base when the lease ends.
 	hasProvisionalSave bool
 	// deferredMask selects the deferredAttributes that the next save sets.

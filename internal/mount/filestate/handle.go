@@ -201,6 +201,7 @@ func (h *Handle) beginChange(next Phase, modifyTime int64) {
 		}
 	}
 	h.file.changeCount++
+	h.isTouchSettled = false
 	h.changeIndex, h.modifyTime, h.isTimeExplicit, h.isOvertaken = h.file.changeCount, modifyTime, false, false
 }
 

@@ -7,8 +7,13 @@ package filestate
 // IsInRewrite reports whether the open of h had O_TRUNC, and h has not been saved since.
 func (h *Handle) IsInRewrite() bool { return h.isInRewrite }
 
-// EndRewrite follows a request to save h that has left it without changes.
-func (h *Handle) EndRewrite() { h.isInRewrite = h.isInRewrite && h.IsDirty() }
+// FinishSaveCall follows a call that has asked for a save of h, even if h had nothing to publish. It ends a rewrite.
+// With isLocked, the truncation of an empty file then counts as published too, like one that has removed bytes.
+func (h *Handle) FinishSaveCall(isLocked bool) {
+	if !h.IsDirty() {
+		h.isInRewrite, h.isTouchSettled = false, h.isTouchSettled || isLocked
+	}
+}
 
 // HasLostEdit reports whether an edit in place through h has lost to the save of another handle. That is permanent:
 // h can still be read, but must not be changed.

@@ -39,8 +39,8 @@ func (fs *fileSystem) retireOutdatedNode(stat *model.Stat) {
 	}
 }
 
-// reinstateRefreshedNode makes a retired node current again if a lock has since advanced its handle to stat, and returns
-// it or nil. The file must have no current node that is in use. It requires fs.mutex.
+// reinstateRefreshedNode makes a retired node current again if a lock has since advanced its handle to stat, and
+// returns it or nil. The file must have no current node that is in use. It requires fs.mutex.
 func (fs *fileSystem) reinstateRefreshedNode(stat *model.Stat) *node {
 	for _, retired := range fs.open.byInode[stat.Inode] {
 		if retired.handle.IsShared() && retired.handle.IsJoinableAt(stat) && fs.hasCurrentNumber(retired) {
