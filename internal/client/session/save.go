@@ -188,8 +188,12 @@ func (h *openHandle) dropPendingSave() {
 	}
 }
 
+// save succeeds for a handle that has been closed meanwhile. Its own close has saved it, or has reported the loss.
 func (h *openHandle) save(ctx context.Context, options *saveOptions) error {
 	err := h.beginTurn(ctx)
+	if errors.Is(err, errClosed) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}

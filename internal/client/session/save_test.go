@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/handle"
 )
@@ -24,6 +25,7 @@ func TestSaves(t *testing.T) {
 		"close publishes only for a writer":                checkCloseOfNonWriter,
 		"losing edit fails and is kept":                    checkLosingEdit,
 		"sync stages the edit of another handle":           checkSyncOfSibling,
+		"sync succeeds while other handles close":          checkSyncBesideCloses,
 		"writer follows the save of a descendant":          checkDescendantSave,
 		"never-saved file is visible on its host":          checkPreview,
 		"concurrent appends are whole":                     checkConcurrentAppends,
@@ -127,6 +129,30 @@ func checkSyncOfSibling(f *fixture) {
 	local.endLease()
 	f.waitUntil(func() bool { return len(other.readCopies()) > 0 })
 	assert.Equal(f.t, []string{"Xld"}, other.readCopies())
+}
+
+func checkSyncBesideCloses(f *fixture) {
+	const writerCount = 32
+	local := f.addHost()
+	local.saveFile("records", strings.Repeat(".", writerCount))
+	var writers sync.WaitGroup
+	begin := make(chan struct{})
+	for index := range uint64(writerCount) {
+		caller := Caller{Actor: ActorID(10 + index), Task: TaskID(10 + index), LockOwner: 10 + index}
+		writer := local.open(caller, "records", forEditing)
+		record := model.Lock{Owner: caller.LockOwner, Mode: model.LockExclusive, Start: index, End: index + 1}
+		require.NoError(f.t, writer.SetLock(caller, record, blocking))
+		local.write(caller, writer, index, "X")
+		writers.Go(func() {
+			<-begin
+			assert.NoError(f.t, writer.Sync(caller))
+			assert.NoError(f.t, writer.Flush(caller, FlushOptions{}))
+			writer.Close()
+		})
+	}
+	close(begin)
+	writers.Wait()
+	assert.Equal(f.t, strings.Repeat("X", writerCount), local.readFile("records"))
 }
 
 func checkDescendantSave(f *fixture) {
