@@ -122,6 +122,23 @@ func TestLockedRewriteReplacesAllUnreadBytesOrNone(t *testing.T) {
 	}
 }
 
+func TestHolderThatHasEmptiedTheFileEditsItUnderItsNextLock(t *testing.T) {
+	file := newSavedFile("")
+	h := file.open(true)
+	file.write(h, 0, []byte("x"), false)
+	h.Resize(0, 1)
+	require.True(t, h.BeginSave())
+	request := h.NewSaveRequest(model.FileRef{Inode: fileInode}, true, true)
+	reply, _ := file.save(request)
+	h.FinishSave(request, reply)
+	require.True(t, h.AdvanceTo(file.addRevision([]byte("AAAA"), change{isLocked: true}), byLock))
+	h.FinishLock()
+	file.write(h, 0, []byte("B"), false)
+
+	assert.True(t, file.publish(h).IsExact)
+	assert.Equal(t, "BAAA", file.readNewest())
+}
+
 func TestWritesThatWereTruncatedAwayFollowTheSaveUntilTheyContinue(t *testing.T) {
 	file := newSavedFile("")
 	first, second := file.open(true), file.open(true)

@@ -160,10 +160,10 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 		h.unread = unreadBytes{}
 	}
 	h.unread.before = nil
-	if request.Locked && request.Size > 0 { // A lock holder expects the records of others, but still no object write.
-		h.origin = min(h.origin, originCreation)
-	}
 	h.expectsEmpty = h.origin == originTruncation && request.BaseSize == 0 && request.Size == 0
+	if request.Locked {
+		h.ForgetTruncation()
+	}
 	h.ownAppend = byteRange{}
 	if request.Append && h.copy == nil {
 		h.ownAppend = byteRange{stat.Size - (request.Size - request.BaseSize), stat.Size}

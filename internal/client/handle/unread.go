@@ -162,7 +162,8 @@ func (h *Handle) markRead(start, end uint64) {
 	unread.remove(start, end)
 }
 
-// ForgetTruncation records that a lock holder has found the file empty. Its next lock is as deliberate as any.
+// ForgetTruncation records that the program of h has finished a change under a lock. From then on it expects the
+// records of other holders, but still no object write.
 func (h *Handle) ForgetTruncation() { h.origin, h.expectsEmpty = min(h.origin, originCreation), false }
 
 // HasRead reports whether RecordRead has been called.
