@@ -256,3 +256,28 @@ func TestSavesAndObjectsAreRetainedOnMinIO(t *testing.T) {
 	f.requireRetainedCopies(retainedCopies{"d/saved": {"file"}, "d/imported": {"object"}})
 	f.waitForTree(tree{"d/saved": "update", "d/imported": "edit"})
 }
+
+func TestEachRetainedSaveToARemovedFileKeepsItsTags(t *testing.T) {
+	for name, flag := range map[string]int{"rewrite": os.O_TRUNC, "append": os.O_APPEND, "edit": 0} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.putObjectWithMetadata("doc", "original")
+			f.hosts[0].requireContent("doc", "original")
+			file := f.hosts[0].openFile("doc", os.O_WRONLY|flag)
+			f.hosts[0].runScript("rm doc")
+			for _, content := range []string{"first", "second"} {
+				require.NoError(t, errors.Join(file.WriteAll([]byte(content)), file.Sync()))
+			}
+			f.runTool("sync", f.directory)
+			keysByPath, err := f.listRetainedKeys()
+			require.NoError(t, err)
+			require.Len(t, keysByPath["doc"], 2)
+			for _, key := range keysByPath["doc"] {
+				input := &s3.GetObjectTaggingInput{Bucket: f.bucket.Bucket, Key: f.openRetainedBucket().GetFullKey(key)}
+				tags, err := f.bucket.SDK.GetObjectTagging(t.Context(), input)
+				require.NoError(t, err)
+				require.Equal(t, []types.Tag{{Key: new("retention"), Value: new("legal")}}, tags.TagSet, key)
+			}
+		})
+	}
+}

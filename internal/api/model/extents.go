@@ -64,3 +64,13 @@ func (list Extents) ListChunks() (refs []chunkref.Ref) {
 	}
 	return refs
 }
+
+// FindObject returns the first version that an extent refers to, or nil.
+func (list Extents) FindObject() *ObjectRef {
+	for index := range list {
+		if list[index].Object != nil {
+			return list[index].Object
+		}
+	}
+	return nil
+}

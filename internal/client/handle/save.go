@@ -74,6 +74,7 @@ func (h *Handle) NewRetentionRequest(
 	request := &protocol.SaveRequest{
 		File: file, OnlyRetains: true, Size: h.size - start, Writes: h.listExtents(start, h.size),
 		Append: h.kind == Appended, ModifyTime: h.modifyTime, BaseSnapshot: &model.Snapshot{Stat: h.Describe(newest)},
+		Base: h.base.Stat.Revision, BaseObject: h.base.Extents.FindObject(),
 	}
 	for index := range request.Writes {
 		request.Writes[index].Offset -= start

@@ -29,5 +29,6 @@ func (h *Handle) NewRetentionRequest() *protocol.SaveRequest {
 	return &protocol.SaveRequest{
 		OnlyRetains: true, File: h.Target(), Size: h.size - start, Writes: writes, ModifyTime: h.modifyTime,
 		Append: h.phase == Appended, BaseSnapshot: &model.Snapshot{Stat: h.Stat()},
+		Base: h.base.Stat.Revision, BaseObject: h.base.Extents.FindObject(),
 	}
 }

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -55,6 +57,20 @@ func (e *Entry) RecordRemovedOrigins(txn *statemachine.Txn, directory *Directory
 	e.RecordOrigins(txn, directory)
 	if saved := e.listSavedOrigins(); slices.ContainsFunc(saved, func(origins FormerOrigins) bool { return len(origins.Objects) > 0 }) {
 		kv.SetRecord(txn, makeFormerOriginsKey(GetGeneration(txn), e.Stat.Inode), &FormerOriginsList{saved})
+	}
+}
+
+// renewRemovedOrigins makes objects the origins of each revision of the removed inode, for another generation. After a
+// rewrite, the handles of that inode no longer refer to any version.
+func renewRemovedOrigins(txn *statemachine.Txn, inode model.InodeID, objects []model.ObjectRef) {
+	if len(objects) == 0 {
+		return
+	}
+	key := makeFormerOriginsKey(GetGeneration(txn), inode)
+	list := cmp.Or(kv.GetRecord[FormerOriginsList](txn, key), &FormerOriginsList{})
+	if !slices.ContainsFunc(list.Elements, func(origins FormerOrigins) bool { return origins.Last == math.MaxUint64 }) {
+		list.Elements = append(list.Elements, FormerOrigins{Objects: objects, Last: math.MaxUint64})
+		kv.SetRecord(txn, key, list)
 	}
 }
 

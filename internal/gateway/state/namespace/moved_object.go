@@ -41,7 +41,7 @@ func HashObject(object *model.ObjectRef) uint64 {
 
 // recordMovedObject runs before e gets extents.
 func (e *Entry) recordMovedObject(txn *statemachine.Txn, extents model.Extents) {
-	previous, next := findFirstObject(e.Extents), findFirstObject(extents)
+	previous, next := e.Extents.FindObject(), extents.FindObject()
 	if previous == nil && e.MovedObject == 0 {
 		return
 	}
@@ -62,15 +62,6 @@ func (e *Entry) recordMovedObject(txn *statemachine.Txn, extents model.Extents) 
 	if len(extents) == 0 { // This precedes each removal of an entry.
 		e.retireMovedObject(txn, directory.Prefix)
 	}
-}
-
-func findFirstObject(extents model.Extents) *model.ObjectRef {
-	for index := range extents {
-		if object := extents[index].Object; object != nil {
-			return object
-		}
-	}
-	return nil
 }
 
 // retireMovedObject transfers e.MovedObject to tableRetiredObject, for each of the prefixes that e has had with it.

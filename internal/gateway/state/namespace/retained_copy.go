@@ -140,6 +140,7 @@ func retainRemovedSave(txn *statemachine.Txn, command *SaveCommand) (*Result, er
 	if !request.LacksDirectory {
 		content.inheritFromOriginal(directory, name)
 		content.inheritFromBase(txn, request, nil, CauseFileRemoval)
+		renewRemovedOrigins(txn, request.File.Inode, content.Sync.Fallbacks)
 	}
 	source := content.describeContent()
 	if request.LacksDirectory {
