@@ -48,7 +48,8 @@ func (c *checker) canReplaceSave(document *document, mutation, save *history.Ope
 	switch {
 	case mutation.Method == history.Truncate:
 		return mutation.Acquired > published
-	case mutation.Method == history.BackupCreate && mutation.Acquired > published && save.GetCompletion() > mutation.Call:
+	case mutation.Method == history.BackupCreate && mutation.Acquired > published &&
+		canTakeNameAfter(save, mutation.Call):
 		return true // The save can have taken the name after the backup's rename, and the open then truncates it.
 	case mutation.GetCompletion() <= published: // The save has reached a removed file.
 		return false
@@ -58,6 +59,15 @@ func (c *checker) canReplaceSave(document *document, mutation, save *history.Ope
 		return true
 	}
 	return mutation.Method == history.Replace && mutation.Acquired > published
+}
+
+// canTakeNameAfter reports whether the file of save can have taken its name after start. One that was opened under
+// that name had it at the open.
+func canTakeNameAfter(save *history.Operation, start time.Duration) bool {
+	if save.Method == history.Replace || save.Method == history.BackupReplace {
+		return save.GetCompletion() > start
+	}
+	return save.Acquired > start
 }
 
 // hasOtherOpen reports whether a process on the host of save has opened its file during the write.

@@ -113,6 +113,10 @@ func TestLoserOfAPossibleRaceNeedsARetainedCopy(t *testing.T) {
 			b.addSave(history.Create, 1, 0)
 			b.addBlindSave(history.BackupCreate, 2)
 		},
+		"save that a rename to a backup overlaps": func(b *builder) {
+			save := b.addSave(history.Create, 1, 0)
+			b.addBlindSave(history.BackupCreate, 2).Call = save.Acquired + 1
+		},
 		"unexported save under the rename of an older file": func(b *builder) {
 			b.addSave(history.Create, 1, 0)
 			rename := b.addBlindSave(history.Replace, 2)
