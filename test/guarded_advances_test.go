@@ -69,6 +69,7 @@ func TestLockOnAnotherFileAdvancesAHandleThatHasRead(t *testing.T) {
 reader, writer = os.open(local + "table", os.O_RDONLY), os.open(local + "table", os.O_RDWR)
 require_equal([read_locked(reader), read_locked(writer)], [b"old."] * 2)
 ` + variant.update + `
+require_equal(os.pread(reader, 4, 0), b"old.")  # Without a lock it can follow only an append.
 require_equal(read_locked(reader), b"` + variant.readOnly + `")
 require_equal(os.fstat(reader).st_size, len(b"` + variant.readOnly + `"))
 require_equal(read_locked(writer), b"` + variant.writable + `")`)
