@@ -220,3 +220,46 @@ func TestFormerOwnerOfARemovedFileReadsNoLaterSave(t *testing.T) {
 	f.requireRetainedCopies(retainedCopies{"doc": {"secret"}})
 	require.Empty(t, f.hosts[0].listHistory(1001, "doc"))
 }
+
+func TestCopyWithAttributesDoesNotGiveAwayTheContentThatItReplaces(t *testing.T) {
+	f := startSmallCluster(t)
+	host := f.hosts[0]
+	metadata := map[string]string{"file-owner": "0", "file-group": "0", "file-permissions": "0100600"}
+	for name, content := range map[string]string{"written": "public", "emptied": ""} {
+		f.putObjectWithUserMetadata(name, "secret", metadata)
+		f.runTool("sync", f.directory+"/"+name)
+		require.Equal(t, fmt.Sprint("1001:1002:4755:", len(content)), strings.TrimSpace(host.runScript(fmt.Sprintf(
+			`printf '%s' > source; chown 1001:1002 source; chmod 4755 source; cp -p source %s; stat -c %%u:%%g:%%a:%%s %[2]s`,
+			content, name))))
+		f.runTool("sync", "/")
+		require.NotContains(t, host.listHistory(1001, name), "secret")
+	}
+	f.requireRetainedCopies(retainedCopies{"written": {"secret"}, "emptied": {"secret"}})
+	require.NotContains(t, host.listHistory(1001, "written"), "secret")
+	require.NotContains(t, host.listHistory(1001, "emptied"), "secret")
+}
+
+func TestOnlyNarrowerPermissionsPrecedeTheSaveOfARewrite(t *testing.T) {
+	f := startSmallCluster(t)
+	host := f.hosts[0]
+	host.runScript(`printf secret > doc; chmod 640 doc`)
+	other := f.addRestrictedHost(pki.Identity{ReadOnly: true})
+	const describe = `stat --printf '%u:%g:%a ' doc; cat doc`
+	gate := t.TempDir()
+	host.runScript(`python3 -c 'import os, sys, time
+descriptor = os.open("doc", os.O_WRONLY | os.O_TRUNC)
+os.write(descriptor, b"public")
+os.fchown(descriptor, 1001, 1001)
+os.fchmod(descriptor, 0o666)
+os.fchmod(descriptor, 0o604)
+os.mkdir(sys.argv[1] + "/changed")
+while os.path.exists(sys.argv[1] + "/changed"):
+	time.sleep(0.05)
+os.close(descriptor)
+os.mkdir(sys.argv[1] + "/closed")' ` + gate + ` &> /dev/null &
+		until [ -e ` + gate + `/changed ]; do kill -0 $! || exit; sleep 0.05; done`)
+	require.Equal(t, "0:0:600 secret", strings.TrimSpace(other.runScript(describe)))
+	host.requireFailure(formatAsUser(1001, "grep secret doc"), "")
+	host.runScript(`rmdir ` + gate + `/changed; until [ -e ` + gate + `/closed ]; do sleep 0.05; done`)
+	require.Equal(t, "1001:1001:604 public", strings.TrimSpace(host.runScript(describe)))
+}
