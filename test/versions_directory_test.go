@@ -222,14 +222,20 @@ func TestFormerOwnerOfARemovedFileReadsNoLaterSave(t *testing.T) {
 }
 
 func TestCopyWithAttributesDoesNotGiveAwayTheContentThatItReplaces(t *testing.T) {
-	f := startSmallCluster(t)
+	skipUnlessRoot(t)
+	t.Run("default", func(t *testing.T) { checkCopyWithAttributes(t, startSmallCluster(t)) })
+	t.Run("new-core", func(t *testing.T) { checkCopyWithAttributes(t, startNewCoreCluster(t)) })
+}
+
+func checkCopyWithAttributes(t *testing.T, f *fixture) {
 	host := f.hosts[0]
 	metadata := map[string]string{"file-owner": "0", "file-group": "0", "file-permissions": "0100600"}
 	for name, content := range map[string]string{"written": "public", "emptied": ""} {
 		f.putObjectWithUserMetadata(name, "secret", metadata)
 		f.runTool("sync", f.directory+"/"+name)
 		require.Equal(t, fmt.Sprint("1001:1002:4755:", len(content)), strings.TrimSpace(host.runScript(fmt.Sprintf(
-			`printf '%s' > source; chown 1001:1002 source; chmod 4755 source; cp -p source %s; stat -c %%u:%%g:%%a:%%s %[2]s`,
+			`printf '%s' > source; chown 1001:1002 source; chmod 4755 source; cp -p source %s
+			stat -c %%u:%%g:%%a:%%s %[2]s`,
 			content, name))))
 		f.runTool("sync", "/")
 		require.NotContains(t, host.listHistory(1001, name), "secret")
@@ -240,7 +246,12 @@ func TestCopyWithAttributesDoesNotGiveAwayTheContentThatItReplaces(t *testing.T)
 }
 
 func TestOnlyNarrowerPermissionsPrecedeTheSaveOfARewrite(t *testing.T) {
-	f := startSmallCluster(t)
+	skipUnlessRoot(t)
+	t.Run("default", func(t *testing.T) { checkPermissionsDuringRewrite(t, startSmallCluster(t)) })
+	t.Run("new-core", func(t *testing.T) { checkPermissionsDuringRewrite(t, startNewCoreCluster(t)) })
+}
+
+func checkPermissionsDuringRewrite(t *testing.T, f *fixture) {
 	host := f.hosts[0]
 	host.runScript(`printf secret > doc; chmod 640 doc`)
 	other := f.addRestrictedHost(pki.Identity{ReadOnly: true})

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"syscall"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
@@ -64,29 +63,13 @@ func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetA
 	return true, nil
 }
 
-// deferGrants leaves to the next save of h the fields of request that would give the bytes that it replaces, whose
-// attributes are stored, to more users. It applies the rest at once, and requires h.operation.
+// deferGrants applies request as SplitGrants divides it. It requires h.operation.
 func (h *Handle) deferGrants(
 	thread process.Thread, request *protocol.SetAttributesRequest, stored *model.Attributes,
 ) (isApplied bool, err error) {
-	deferred, immediate, mode := *request, *request, request.Attributes.Mode
-	deferred.Mask = 0
-	// The owner can change before the save, so only root defers setuid and setgid.
-	mayDeferMode := mode&(syscall.S_ISUID|syscall.S_ISGID) == 0 || request.User == model.MakeUser(0)
-	if request.Mask&protocol.SetMode != 0 && mode&^stored.Mode != 0 && mayDeferMode {
-		deferred.Mask |= protocol.SetMode
-	}
-	if request.Mask&protocol.SetUID != 0 && request.Attributes.UID != stored.UID {
-		deferred.Mask |= protocol.SetUID
-	}
-	if request.Mask&protocol.SetGID != 0 && request.Attributes.GID != stored.GID {
-		deferred.Mask |= protocol.SetGID
-	}
+	immediate, deferred := request.SplitGrants(stored)
 	if deferred.Mask == 0 {
 		return false, nil
-	}
-	if immediate.Mask &^= deferred.Mask; deferred.Mask&protocol.SetMode != 0 && stored.Mode&^mode != 0 {
-		immediate.Mask, immediate.Attributes.Mode = immediate.Mask|protocol.SetMode, stored.Mode&mode
 	}
 	if immediate.Mask != 0 {
 		if _, err := h.client.SetAttributes(thread, &immediate); err != nil {

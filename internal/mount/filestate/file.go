@@ -90,8 +90,7 @@ func (f *File) ApplyAttributes(request *protocol.SetAttributesRequest) {
 	for _, handle := range f.handles {
 		if handle.conflictCopy == nil {
 			request.Mask.Copy(&handle.deferredAttributes, &request.Attributes)
-			const privilegeBits = 0o6000 // A save must not restore them after a chown on another host.
-			if request.Mask&protocol.SetMode != 0 && request.Attributes.Mode&privilegeBits != 0 {
+			if request.SetsPrivileges() { // A save must not restore them after a chown on another host.
 				handle.deferredMask &^= protocol.SetMode
 			}
 			(request.Mask & permissionMask).Copy(&handle.base.Stat.Attributes, &request.Attributes) // for a conflict copy
