@@ -143,7 +143,7 @@ func (h *Handle) FollowSave(saved *Saved, following Following) bool {
 		return false
 	}
 	h.ownAppend = saved.appended
-	if newer.Stat.Size == 0 && h.unread.before == nil { // The save has published the truncation of h.
+	if newer.Stat.Size == 0 && h.IsTruncated() { // The save has published the truncation of h.
 		h.expectsEmpty = false
 	}
 	if h.kind != Resized || h.hasBaseContent() {

@@ -84,8 +84,8 @@ func (h *openHandle) use(ctx context.Context, caller Caller) error {
 	if h.IsWritable() || isDue {
 		_ = s.awaitJobs(ctx, makeSaveKey(h.inode)) // After a timeout, the newest saved revision is what remains.
 		h.saveOtherAppends(ctx)
-		if s.findNewestGrant(caller.Task) != nil {
-			h.lockedTask = caller.Task
+		if held := s.findNewestGrant(caller.Task); held != nil {
+			h.lockedTask, h.lockedUseSequence = caller.Task, held.sequence
 		}
 	}
 	if !isDue && len(h.writing.delayedStores) == 0 {

@@ -50,8 +50,10 @@ type openHandle struct {
 
 	// lockSequence is that of the newest grant that the content of the handle is known to follow.
 	lockSequence uint64
-	// lockedTask has last used the handle under a lock. Stores to a mapping count as its writes.
-	lockedTask TaskID
+	// lockedTask has last used the handle under a lock, that with lockedUseSequence. Stores to a mapping count as its
+	// writes.
+	lockedTask        TaskID
+	lockedUseSequence uint64
 	// hasLocked means that a lock has been granted through the handle.
 	hasLocked bool
 

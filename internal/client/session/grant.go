@@ -54,7 +54,7 @@ func (c *lockCall) acceptGrant(reply *protocol.FileReply, isDowngrade bool) erro
 	c.recordGrant(reply)
 	for _, other := range advanced {
 		other.finishLock(held.sequence)
-		other.lockedTask = c.caller.Task
+		other.lockedTask, other.lockedUseSequence = c.caller.Task, held.sequence
 	}
 	s.advanceReaders(ctx, c.caller, h)
 	return nil

@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -61,7 +62,8 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 	for _, weakened := range held.listWeakened(lock) {
 		firstSequence = min(firstSequence, weakened.firstSequence)
 		for _, writer := range held.inode.writers {
-			if writer.lockedTask == weakened.task && writer.authors.firstSequence != 0 {
+			isUsed := writer.lockedTask == weakened.task && writer.lockedUseSequence >= weakened.firstSequence
+			if isUsed && writer.authors.firstSequence != 0 {
 				add(writer, false)
 			}
 		}
@@ -113,7 +115,8 @@ func (r *lockRelease) saveDrafts(ctx context.Context, unlock *protocol.LockReque
 		if remote.IsOutcomeUnknown(err) {
 			return err
 		}
-		if !draft.isForeign && !wasInformed {
+		hasOwnResult := len(h.files) == 0 && errors.Is(err, handle.ErrEditLost) // It lost at its own last close.
+		if !draft.isForeign && !wasInformed && !hasOwnResult {
 			r.saveErr = cmp.Or(r.saveErr, err)
 		}
 	}
