@@ -40,6 +40,33 @@ fcntl.flock(os.open(local + "lock", os.O_RDWR), fcntl.LOCK_SH)
 require_equal({mapping[:2] for mapping in mappings}, {b"ba"})`)
 }
 
+// The kernel raises SIGBUS for a page beyond its size without a request, also if it has no page of the file.
+func TestLockOnAnotherFileExtendsAReadOnlyMappingWithoutPages(t *testing.T) {
+	startNewCoreCluster(t).runPython(`
+import ctypes
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+write_file(remote + "lock", b"")
+lock = os.open(local + "lock", os.O_RDWR)
+for name, size in ("small", 9000), ("large", 300_000):
+    write_file(remote + name, b"a" * size)
+    address = libc.mmap(None, 1 << 20, mmap.PROT_READ, mmap.MAP_SHARED, os.open(local + name, os.O_RDONLY), 0)
+    for _ in range(2):
+        fcntl.flock(lock, fcntl.LOCK_UN)
+        write_file(remote + name, b"b" * 5000, os.O_APPEND)
+        size += 5000
+        fcntl.flock(lock, fcntl.LOCK_EX)
+    require_equal(ctypes.string_at(address + size - 10_000, 10_000), b"b" * 10_000)`)
+}
+
+func TestReopenThroughProcLeavesTheFirstDescriptorFollowingWrites(t *testing.T) {
+	startNewCoreCluster(t).runPython(`
+reader = os.open(local + "doc", os.O_RDONLY | os.O_CREAT | os.O_EXCL)
+os.open(f"/proc/self/fd/{reader}", os.O_RDONLY)
+os.write(os.open(local + "doc", os.O_WRONLY), b"content")
+require_equal(os.read(reader, 100), b"content")`)
+}
+
 // The stat makes a second kernel inode, because the open file is outdated until the lock.
 func TestSharedOpenUsesThePagesOfAHandleThatALockHasRefreshed(t *testing.T) {
 	arguments := []string{"--new-core", "--shared-opens"}

@@ -187,6 +187,18 @@ func TestFamilyOfAProcessThatHasNeverForkedOmitsItsJob(t *testing.T) {
 	require.True(t, family.HasMember(sibling.process))
 }
 
+func TestFamilyHasTheDaemonOfAZombie(t *testing.T) {
+	require.NoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+	t.Cleanup(func() { require.NoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 0, 0, 0, 0)) })
+	holder := startShell(t, syscall.SysProcAttr{Setpgid: true})
+	family, path := Family{Opener: holder.process, OpenTime: clock.Now()}, t.TempDir()+"/lock"
+	family.Inode = holder.runCommand("exec 9> " + path + "; stat -c %i " + path)
+	daemon := Thread(holder.runCommand("sleep 600 >/dev/null & echo $!; exit"))
+	t.Cleanup(func() { _ = unix.Kill(int(daemon), unix.SIGKILL) })
+	waitUntil(t, func() bool { return holder.process.readStat().hasState("Z") })
+	require.True(t, family.HasMember(daemon))
+}
+
 func TestMountTableShowsAMountOnAnEntryOfTheDevice(t *testing.T) {
 	table := []byte(`20 1 8:1 / / rw - ext4 /dev/sda1 rw
 30 20 0:50 /volume /container rw - fuse.duplexfs gateway rw

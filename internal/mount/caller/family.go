@@ -93,8 +93,9 @@ func (l lineage) mayInclude(ancestor Thread) bool {
 	return slices.Contains(l.ancestry, ancestor) || slices.ContainsFunc(l.orphans, ancestor.mayShareControlGroup)
 }
 
-// mayShareControlGroup is true if t has ended.
+// mayShareControlGroup is true if t has exited, also as a zombie, for which cgroup v1 shows the root group.
 func (t Thread) mayShareControlGroup(other Thread) bool {
-	group := t.findLiveThread().readFile("cgroup")
-	return len(group) == 0 || bytes.Equal(group, other.findLiveThread().readFile("cgroup"))
+	live := t.findLiveThread()
+	group := live.readFile("cgroup")
+	return len(group) == 0 || live.IsExiting() || bytes.Equal(group, other.findLiveThread().readFile("cgroup"))
 }

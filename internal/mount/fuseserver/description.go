@@ -141,6 +141,8 @@ func (s *server) showHandle(opened *description, truncates bool) {
 	target.siblings.open = append(target.siblings.open, target)
 	if target.pages.isCached {
 		s.addPageCacher(target)
+	} else if !opened.isWritable() { // A fault beyond the kernel's size raises SIGBUS without a request.
+		s.activeReaders.add(opened.file, target)
 	}
 }
 
@@ -179,7 +181,7 @@ func (s *server) replaceShownFile(target *node) {
 	}
 	target.siblings.open = removeItem(target.siblings.open, target)
 	delete(s.pageCachers, target)
-	s.cachingReaders.remove(target.shown.file, target)
+	s.activeReaders.remove(target.shown.file, target)
 	kernelSize, status := target.stat.Size, shown.file.GetStatus()
 	target.shown, target.stat = nil, shown.file.GetStat()
 	hasAdvanced := status.Advances.Replacements+status.Advances.Extensions > 0

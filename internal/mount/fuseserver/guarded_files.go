@@ -29,7 +29,7 @@ func (s *server) refreshGuardedFiles(locker session.Caller, locked *node) {
 	s.dropGuardedPages(caller.Thread(locker.Task))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	guarded := slices.Collect(maps.Keys(s.cachingReaders[locker.Actor]))
+	guarded := slices.Collect(maps.Keys(s.activeReaders[locker.Actor]))
 	if s.config.SharesOpens { // Any lock refreshes all open files, whose sizes sendfile uses without a request.
 		guarded = s.listOpenNodes()
 	}
@@ -39,14 +39,23 @@ func (s *server) refreshGuardedFiles(locker session.Caller, locked *node) {
 		}
 		switch file := target.shown.file; {
 		case !file.HasNewLock(locker): // The grant has advanced it.
-		case target.stat.Size <= maxStoredBytes && !s.config.SharesOpens:
-			s.dropPages(target) // While it is idle, it costs later locks nothing.
+		case (target.stat.Size <= maxStoredBytes || !target.pages.isCached) && !s.config.SharesOpens:
+			s.dropIdleReader(target)
 		default:
 			s.mutex.Unlock()
 			_ = file.Refresh(locker) // Its next use reports the error.
 			s.mutex.Lock()
 		}
 		s.announceContent(target, caller.Thread(locker.Task), (*node).lacksAdvance)
+	}
+}
+
+// dropIdleReader drops the pages of target, which then costs later locks nothing until the kernel fills another. It
+// requires s.mutex, and releases it meanwhile.
+func (s *server) dropIdleReader(target *node) {
+	fillCount := target.pages.fillCount
+	if s.dropPages(target) && target.pages.fillCount == fillCount {
+		s.activeReaders.remove(target.shown.file, target)
 	}
 }
 

@@ -70,7 +70,7 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 	}
 	// Without a lookup the node is bind-mounted, so other revisions will share the size at which a cached read ends.
 	if !history.hasLookup && !opened.isWritable() && flags&openFlagExecute == 0 {
-		target.hasChanged.Store(true)
+		s.markChanged(target)
 	}
 	if target.isContended && target.shown == nil {
 		s.setEntry(target.location, target)

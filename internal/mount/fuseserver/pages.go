@@ -33,16 +33,18 @@ func (s *server) addWriter(target *node, file *session.File) {
 	}
 	if target.pages.isCached {
 		s.addPageCacher(target)
+	} else if target.shown.isWritable {
+		s.activeReaders.remove(target.shown.file, target)
 	}
 }
 
 // addPageCacher requires s.mutex.
 func (s *server) addPageCacher(target *node) {
 	if !target.shown.isWritable {
-		s.cachingReaders.add(target.shown.file, target)
+		s.activeReaders.add(target.shown.file, target)
 		return
 	}
-	s.cachingReaders.remove(target.shown.file, target)
+	s.activeReaders.remove(target.shown.file, target)
 	s.pageCachers[target] = struct{}{}
 	if !s.isScanningStores {
 		s.isScanningStores = true
@@ -94,7 +96,6 @@ func (s *server) dropPages(target *node) (isOpen bool) {
 	target.pages.dropCount--
 	if isOpen && target.pages.fillCount == fillCount {
 		delete(s.pageCachers, target)
-		s.cachingReaders.remove(target.shown.file, target)
 	}
 	return isOpen
 }

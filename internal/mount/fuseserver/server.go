@@ -70,8 +70,8 @@ type server struct {
 	threads threadTable
 	// pageCachers holds the open nodes with a writer of which the kernel may have pages, and so stores.
 	pageCachers map[*node]struct{}
-	// cachingReaders holds the other open nodes of which it may have pages.
-	cachingReaders setByOpener[*node]
+	// activeReaders holds the open nodes without a writer, except those that dropIdleReader has removed.
+	activeReaders setByOpener[*node]
 	// mappers holds the writable descriptions that have filled a page.
 	mappers setByOpener[*description]
 	// isScanningStores means that scanStores is running.
@@ -93,7 +93,7 @@ func Serve(ctx context.Context, device *fusedev.Device, host *session.Session, c
 		isRootSquashed: host.Remote().Terms().RootSquash,
 		errorLogging:   rate.Sometimes{First: 10, Interval: time.Second},
 		pageCachers:    map[*node]struct{}{},
-		cachingReaders: setByOpener[*node]{},
+		activeReaders:  setByOpener[*node]{},
 		mappers:        setByOpener[*description]{},
 		descriptions:   map[uint64]*description{},
 		listings:       map[uint64]*listing{},
