@@ -91,6 +91,9 @@ These check a heuristic that the contract no longer has. Change or delete them w
 
 [The session's entry](client-core.md) lists the others, about saves and reads, with their causes.
 
+`TestSaveAfterMoveToDirectoryThatVanishedBecomesConflictCopy` failed once under load: `close` succeeded, and one of four
+conflict copies was not in the bucket after 60 s. The cause is unknown, and it may be a lost save.
+
 Without a test: after a lock on another file, the first use of a *writable* handle's mapping beyond the old end gets
 `SIGBUS`, on both mounts. So can a read-only one that is idle in a process with more than 32 read-only handles.
 
