@@ -258,12 +258,14 @@ func TestSavesAndObjectsAreRetainedOnMinIO(t *testing.T) {
 }
 
 func TestEachRetainedSaveToARemovedFileKeepsItsTags(t *testing.T) {
-	for name, flag := range map[string]int{"rewrite": os.O_TRUNC, "append": os.O_APPEND, "edit": 0} {
+	for name, flag := range map[string]int{
+		"rewrite": os.O_WRONLY | os.O_TRUNC, "append": os.O_WRONLY | os.O_APPEND, "edit": os.O_WRONLY, "inline edit": os.O_RDWR,
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)
 			f.putObjectWithMetadata("doc", "original")
 			f.hosts[0].requireContent("doc", "original")
-			file := f.hosts[0].openFile("doc", os.O_WRONLY|flag)
+			file := f.hosts[0].openFile("doc", flag)
 			f.hosts[0].runScript("rm doc")
 			for _, content := range []string{"first", "second"} {
 				require.NoError(t, errors.Join(file.WriteAll([]byte(content)), file.Sync()))

@@ -55,6 +55,10 @@ func (e *Entry) RecordOrigins(txn *statemachine.Txn, directory *Directory) {
 // RecordRemovedOrigins is RecordOrigins before the removal of e. The record lasts as long as a Forward.
 func (e *Entry) RecordRemovedOrigins(txn *statemachine.Txn, directory *Directory) {
 	e.RecordOrigins(txn, directory)
+	// A reply replaces the extents of a small file with their bytes, so its handles do not know the version.
+	if len(e.FormerOrigins) > 0 && e.Stat.Size <= model.MaxInlineBytes && txn.ClusterVersion >= 4 {
+		e.FormerOrigins[0].IsSaved = true
+	}
 	if saved := e.listSavedOrigins(); slices.ContainsFunc(saved, func(origins FormerOrigins) bool { return len(origins.Objects) > 0 }) {
 		kv.SetRecord(txn, makeFormerOriginsKey(GetGeneration(txn), e.Stat.Inode), &FormerOriginsList{saved})
 	}
