@@ -10,7 +10,7 @@ import (
 )
 
 func TestSaveAfterMoveToDirectoryThatVanishedBecomesConflictCopy(t *testing.T) {
-	const directoryCount = 4 // Some are on another shard than inbox.
+	const directoryCount = 8 // Some are on another shard than inbox.
 	f := useSharedCluster(t)
 	expected := tree{}
 	require.NoError(t, f.hosts[0].Mkdir("inbox"))
@@ -18,7 +18,11 @@ func TestSaveAfterMoveToDirectoryThatVanishedBecomesConflictCopy(t *testing.T) {
 		path := fmt.Sprint("inbox/doc", index)
 		f.hosts[0].writeFile(path, "base")
 		file := f.hosts[0].openFile(path, os.O_RDWR)
-		f.hosts[1].runScript(fmt.Sprintf("mkdir outbox%d; mv %s outbox%[1]d; rm -r outbox%[1]d", index, path))
+		f.hosts[1].runScript(fmt.Sprintf("mkdir outbox%d; mv %s outbox%[1]d", index, path))
+		if index%2 == 1 { // The lock shows the host where the file is.
+			require.NoError(t, errors.Join(file.Lock(exclusiveFlock), file.Unlock(exclusiveFlock)))
+		}
+		f.hosts[1].runScript(fmt.Sprint("rm -r outbox", index))
 		require.NoError(t, errors.Join(file.WriteAll([]byte("edit")), file.Close()))
 		expected[path+".conflict"] = "edit"
 	}

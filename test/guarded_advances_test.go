@@ -60,6 +60,7 @@ func TestLockOnAnotherFileAdvancesAHandleThatHasRead(t *testing.T) {
 		"rewrite under the lock":     {`update_table(b"NEW", os.O_TRUNC)`, "old.", "NEW"},
 		"rewrite without a lock":     {`update_table(b"NEW", os.O_TRUNC, lock=None)`, "old.", "old."},
 		"rewrite under another lock": {`update_table(b"NEW", os.O_TRUNC, lock="other")`, "old.", "old."},
+		"rewrite through a reopen":   {runShell(`sh -c 'printf NEW > /dev/stdout' 1<> table`), "old.", "old."},
 		"edit after such a rewrite": {
 			`update_table(b"NEW", os.O_TRUNC, lock=None); update_table(b"F")`, "old.", "old.",
 		},

@@ -40,6 +40,8 @@ type revision struct {
 	isMapped bool
 	// mayBeLocked and mayBeUnlocked are both true if the rules do not say whether a lock holder wrote.
 	mayBeLocked, mayBeUnlocked bool
+	// isRestoring means that the save has undone a truncation.
+	isRestoring bool
 	// isRewrite means that this is the first save after an open with O_TRUNC.
 	isRewrite bool
 	changes   []change
@@ -221,6 +223,7 @@ func (m *model) advanceHandle(h *handle) {
 	for _, newer := range h.file.revisions[h.base+1:] {
 		// The handle must advance, but it must not drop a change that raced with its own.
 		m.rejectIf(h.isResized || newer.isResized || newer.written&h.written != 0)
+		m.rejectIf(newer.isRestoring) // It has also changed the bytes that it restores.
 		h.content, h.retainedSize = h.applyWrites(newer.content), len(newer.content)
 		h.isUnordered = h.written != makeCells(h.retainedSize, len(h.content)-h.retainedSize) // The writes are repeated in the order of their offsets.
 		h.base++
@@ -407,6 +410,7 @@ func (m *model) saveHandle(h *handle) {
 		saved.content = h.applyWrites(f.getNewestContent())
 		m.publishRevision(h, saved)
 	case h.base == len(f.revisions)-1, h.written != 0 && intervening.written == 0: // A truncation alone never beats written bytes.
+		saved.isRestoring = h.base < len(f.revisions)-1 && len(f.getNewestContent()) < h.retainedSize
 		saved.replacesTruncation = h.base < len(f.revisions)-1 && f.getNewestContent() != ""
 		m.publishRevision(h, saved)
 	case h.written&intervening.written == 0 && h.mayBeLocked && intervening.mayBeLocked:
@@ -454,6 +458,8 @@ func (h *handle) mixesWithUnreadBase() bool {
 // loseToSave keeps the changes of h, which have raced with the save of another handle.
 func (m *model) loseToSave(h *handle) {
 	m.rejectIf(h.isInRewrite && h.flags&unix.O_APPEND != 0) // Have its appends been saved before?
+	// Does an edit of a removed file lose to writes that a truncation has removed?
+	m.rejectIf(h.file.remover != nil && h.file.revisions[len(h.file.revisions)-1].isShortened)
 	h.hasLostEdit = !h.isInRewrite && !h.isRemovedByOtherHost() && (h.file.remover == nil || h.written != 0)
 	m.saveToCopy(h)
 }
@@ -473,7 +479,7 @@ func (m *model) saveToCopy(h *handle) {
 			m.copies = append(m.copies, h.conflictCopy)
 		}
 	}
-	*h.conflictCopy = h.content
+	*h.conflictCopy, h.expectsEmpty = h.content, h.expectsEmpty && h.content == ""
 	h.revision, h.writers, h.isCreator = revision{content: h.content}, nil, false
 }
 

@@ -94,6 +94,19 @@ func (c *Client) getRootPermissions() *model.Attributes {
 	return nil
 }
 
+// restoreCopyDirectory is restoreDirectory for a conflict copy of h. If another host has moved the file to a directory
+// whose path this host never knew, the copy goes to the directory in which h was opened.
+func (h *Handle) restoreCopyDirectory(ctx context.Context, lost model.InodeID) (model.InodeID, error) {
+	frontEnd := h.client.frontEnd.Load()
+	if frontEnd != nil {
+		_, _, isKnown := (*frontEnd).DescribeDirectory(lost)
+		if !isKnown {
+			lost = h.openLocation.Directory
+		}
+	}
+	return h.client.restoreDirectory(ctx, h.writeLease.getActive(), lost)
+}
+
 // restoreDirectory returns the directory at the last known path of lost, and creates it if necessary.
 // Without such a path it returns the root.
 func (c *Client) restoreDirectory(ctx context.Context, held *lease, lost model.InodeID) (model.InodeID, error) {

@@ -160,7 +160,7 @@ func (h *Handle) submitDraft(ctx context.Context, completeRequest func(*protocol
 				}
 			}
 		case status.Is(err, status.Stale) && copyDirectory != h.client.Root().Inode && ctx.Err() == nil:
-			if copyDirectory, err = h.client.restoreDirectory(ctx, h.writeLease.getActive(), request.File.Location.Directory); isOutcomeUnknown(err) {
+			if copyDirectory, err = h.restoreCopyDirectory(ctx, request.File.Location.Directory); isOutcomeUnknown(err) {
 				return nil, err
 			} else if restoreCount++; err != nil || restoreCount > maxRestoreCount {
 				copyDirectory = h.client.Root().Inode

@@ -137,7 +137,7 @@ func (h *Handle) Join(lookedUp *model.Stat, options OpenOptions) error {
 		h.recordBaseRead(options.Thread.GetProcess(), func() bool { return false })
 	}
 	if options.Truncate {
-		err = h.truncateAtJoin(options)
+		err = h.BeginRewrite(options.Thread)
 	}
 	if err != nil {
 		h.ReleaseWriter()
@@ -185,16 +185,6 @@ func (h *Handle) addUser(options OpenOptions) bool {
 	h.sharing.writerCount++
 	h.sharing.hadWriter = true
 	return true
-}
-
-func (h *Handle) truncateAtJoin(options OpenOptions) error {
-	if err := h.SetSize(Caller{Thread: options.Thread}, 0); err != nil {
-		return err
-	}
-	h.file.mutex.Lock()
-	defer h.file.mutex.Unlock()
-	h.state.MarkEmptied()
-	return nil
 }
 
 // ReleaseWriter precedes the Release of a writable description of a shared handle. The last one publishes what is

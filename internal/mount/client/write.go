@@ -82,6 +82,17 @@ func (h *Handle) WriteAt(caller Caller, data []byte, offset uint64) error {
 // SetSize is ftruncate.
 func (h *Handle) SetSize(caller Caller, size uint64) error { return h.resizeFile(caller, size, true) }
 
+// BeginRewrite is the O_TRUNC of an open by thread that shares h.
+func (h *Handle) BeginRewrite(thread process.Thread) error {
+	err := h.SetSize(Caller{Thread: thread}, 0)
+	if err == nil {
+		h.file.mutex.Lock()
+		defer h.file.mutex.Unlock()
+		h.state.MarkEmptied()
+	}
+	return err
+}
+
 // ExtendTo is SetSize that never shrinks the file.
 func (h *Handle) ExtendTo(caller Caller, size uint64) error { return h.resizeFile(caller, size, false) }
 

@@ -210,7 +210,7 @@ func (fs *fileSystem) openHandle(input *fuse.OpenIn, target *node, options clien
 			return nil, err
 		}
 	} else if err = options.CheckAccess(handle.GetStat().Attributes); err == nil && options.Truncate {
-		err = handle.SetSize(newCaller(&input.InHeader, 0), 0)
+		err = handle.BeginRewrite(options.Thread)
 	}
 	if err == nil && (input.Mode&fuse.OPEN_KILL_SUIDGID != 0 || input.Flags&syscall.O_TRUNC != 0 && fs.isSquashed(&input.InHeader)) {
 		err = fs.removePrivileges(&input.InHeader, handle)
