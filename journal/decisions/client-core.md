@@ -1,0 +1,93 @@
+# The client core: `handle` and `session`
+
+## Problem
+
+The old mount's handle had 103 fields and 236 methods, took its file's mutex in 164 places, and named the caller's thread in 39 files. No second front end
+could use it, a rename scanned every open file (2.4 ms of CPU, 27 ms beside 5,000 open files), and each tester found bugs in its newest heuristics.
+
+## Design
+
+`handle` is pure. A draft is an immutable base plus a `model.Ranges` of writes, each a pointer to a segment and a shift, so a split write needs no new source, and
+an upload changes no draft. Five states (`Clean`, `Dirty`, `Saving`, `Lost`, `Failed`) replace 8 × 5 × 4 and flags. One function, `CanAdvanceTo`, has every rule
+for advancing, by cause. A model test applies random events to four handles and a gateway that works on bytes. It found a save that began with nothing to save.
+
+`session` has one mutex, taken in each exported method and released around I/O. Three constructs order what happens meanwhile:
+
+| Construct | Orders | After a timeout |
+|---|---|---|
+| The turn of a handle | Changes, saves and advances. A split `O_APPEND` call keeps it between its parts. | The handle stays `Saving`. The next call sends the same request id. |
+| The turn of a lock owner on a file | Requests that change its locks. A queued request gives it up, and repeats itself if another had it meanwhile. | A job keeps the turn until the gateway again has exactly the recorded ranges. |
+| Jobs, indexed by inode and name | Work after a last close. Calls wait only for those that had started. | Repeated for as long as the lease lasts. |
+
+Callers are ids. `FrontEnd` answers six questions about them, and `ClaimRegistry` extends fencing to other mounts. Shared opens are about ten branches in the same code.
+
+**One rule for unread bytes.** The old mount had five mechanisms against a write that replaces bytes which an advance had brought in unseen: streams, empty drafts, unread
+drafts, unread appends and stale reads, in about 580 lines. Here an advance marks byte ranges as unread, reads unmark them, and a change of marked bytes that differ from the
+expected ones loses its race (`handle/unread.go`, 270 lines). It is the least simple part: the differential model predicts the old outcomes exactly, and each of its cases cost a condition.
+
+## Options rejected
+
+| Option | Why not |
+|---|---|
+| A mutex for each file, as before | An unlock saves other files, and a grant advances them. That needed a lock order and 104 "requires mutex" notes. The one mutex is held for a write's copy of at most 1 MiB, and otherwise for map updates. Its contention was not measured. |
+| `ApplyEvent(Event) Action` as the only method of `Handle` | Most events have different arguments and no action. Typed methods are shorter, and the model test checks the same table of transitions. |
+| A turn for each inode | Simpler, but the saves of record-lock holders on one host would run one at a time. |
+| Advance a locker's read-only handles at their next use, also after the unlock | Built first, since it costs a lock nothing. A read after the unlock then crossed edits that were saved later, and two end-to-end tests saw that. |
+| Advance all of them at the grant | Exact, but each lock costs a request for each open file. Chosen up to 32 handles. Beyond that, and for inherited ones, only a use under the lock advances them. |
+| A `context` parameter for each call | A caller must not cancel a mutation: its deadline is what lets a lock pass on. Each call has the one timeout, and a lock wait has a channel. |
+| An index of open files by name | Renames and hard links keep it stale. A bounded table of the latest lookups gives the inode instead. |
+| Count a page fill of a writable handle as no read | Safe, but a program that maps a growing file would get `EIO` for its own stores. |
+
+## Size
+
+The estimates were 700 lines for `handle` and 2,800 for `session`. They have 1,450 and 6,370 (1,060 and 5,240 without comments and blank lines). The estimate assumed rules
+A to G of the design study, under which an unlock saves one file and no attribute follows a conflict copy. The contract kept those, and added drafts and retained copies.
+
+| Mechanism | Lines, approximately | Verdict |
+|---|---|---|
+| Opens, reads, writes, buffers, appends | 2,150 | Required |
+| Saves, closes, and the refusals that a host can repair | 1,160 | Required. Lost directories and bases (100) keep confirmed bytes. |
+| Locks, their saves and advances | 1,340 | Required. Nested requests (30) prevent a deadlock of `flock(1)` scripts. |
+| Advances and previews | 660 | Required. Postponed advances after a timer's save (35) are P2. |
+| Names, and what a process has read | 650 | Required by the tables of races |
+| Fencing, lease expiry, maintenance | 480 | Required |
+| Attributes that follow a conflict copy | 330 | Kept: otherwise `fchmod` opens the winner's content |
+| Unread bytes | 270 | Kept for P2. Reads in a thread pool (30) are only documented behaviour, and could go. |
+| Mapped pages | 230 | Kept. Record locks in shared pages (50) could go, at the price of conflict copies. |
+| Removed files | 230 | Required by POSIX and the retained copies |
+| Waits, turns, jobs, the `Session` | 300 | Required |
+
+Not ported: hidden writes, rotation, the wait for another thread's rewrite, saves of an ancestor's writes by a rename, the list of a handle's resizes, and the first write's report.
+
+## Cost beside open files
+
+`BenchmarkFileLifeBesideOpenFiles` creates, locks, writes, closes, renames and unlinks a file, without FUSE. In three runs of 300 on four loaded cores, the host
+used 860, 987 and 1,028 µs of CPU alone, and 1,013, 1,050 and 1,129 µs beside 5,000 open files. The new core's CPU time was not compared with the old mount's here.
+
+## Wrong guesses
+
+An independent tester and the differential test found these after the end-to-end tests had passed.
+
+- An `ftruncate` or `fallocate` without an effect left its author recorded, so a later unlock saved nothing.
+- An `fsync` failed with `EINVAL` if a sibling closed before it was staged. Only the slower build with the race detector showed that. It reported no race.
+- A holder that had once emptied the file got `EIO` under a later lock, because it still "expected an empty file".
+- A draft that took over another handle's segments sent them inline, and failed with `EFBIG`. A save now uploads whatever its draft refers to.
+- Ancestry does not show that an orphan has inherited a lock. The opener's close does, without `/proc`.
+
+## Tests that fail
+
+These are the failures on the new mount whose cause is here. [The adapter's entry](fuse-adapter.md) has the others.
+
+| Test | Outcome | Cause |
+|---|---|---|
+| `TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead/short_sendfile`, `TestReadAheadOfASynchronousHandleIsNoReadOfTheAppend/start` | An unlocked change replaces another host's append without a copy, as on a local disk | A request that fills the page cache does not say which bytes the program got. The old mount read the caller's system call. Here the pages count as read. |
+| `TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead/whole_cached_read`, `TestSecondReadThroughWritableHandleLeavesNoConflictCopy/cached` | A needless conflict copy | The same, for an `O_RDWR\|O_SYNC` handle. Its page fills can be stores, so they count for no other handle, and end no protection of a PUT. |
+| `TestUnreadRelativeOfADeferredMergeKeepsAnotherHostsAppend` | A blind `pwrite` replaces part of another host's append | The handle follows its process's save, as the contract says. The old mount happened not to advance it, and the differential model expects the overwrite in the same sequence without a rewrite. |
+| `TestDeferredExtendedAttributeOfAWinningSaveKeepsALaterChange`, differential seed 379 | `EIO` and a conflict copy | Both expect a lock to advance a dirty handle across an *unlocked* edit. The contract permits that only across saves that would merge. |
+| Differential seed 77, intermittently | An unlock returns `EIO` | The lock guards an `ftruncate` of another, removed file, which loses its race at its last close. That loss is ignored once the kernel's asynchronous release has arrived, and probably reported if the unlock overtakes it. |
+
+## Open
+
+- State is plain data behind one mutex, but has pointers, timers and channels. Nothing serializes it yet.
+- `StageDraft` and `AbandonDraft` are tested against real gateways. No NFS front end has used them.
+- A save names a lock file as its guard only if the lock is still held at the save. The old mount also counts one that was held at the first write.
