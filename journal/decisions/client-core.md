@@ -84,7 +84,7 @@ These are the failures on the new mount whose cause is here. [The adapter's entr
 | `TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead/whole_cached_read`, `TestSecondReadThroughWritableHandleLeavesNoConflictCopy/cached` | A needless conflict copy | The same, for an `O_RDWR\|O_SYNC` handle. Its page fills can be stores, so they count for no other handle, and end no protection of a PUT. |
 | `TestUnreadRelativeOfADeferredMergeKeepsAnotherHostsAppend` | A blind `pwrite` replaces part of another host's append | The handle follows its process's save, as the contract says. The old mount happened not to advance it, and the differential model expects the overwrite in the same sequence without a rewrite. |
 | `TestDeferredExtendedAttributeOfAWinningSaveKeepsALaterChange`, differential seed 379 | `EIO` and a conflict copy | Both expect a lock to advance a dirty handle across an *unlocked* edit. The contract permits that only across saves that would merge. |
-| Differential seed 77, intermittently | An unlock returns `EIO` | The lock guards an `ftruncate` of another, removed file, which loses its race at its last close. That loss is ignored once the kernel's asynchronous release has arrived, and probably reported if the unlock overtakes it. |
+| Differential seed 77 | `fsync` returns `EIO`, and the model expects success | Not fully diagnosed. Under a lock on another file, a handle truncates a removed file to 0 while another process has an unsaved write to it. That process saves first, and the truncation loses. The failure ends its runner, so that runner's later seeds did not run. |
 
 ## Open
 
