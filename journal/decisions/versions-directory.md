@@ -46,18 +46,9 @@ A pipeline saved 200 scans of 100 KB on a mount. A boto3 client then read each a
 Each copy took one `CopyObject`. The first runs, which no repair checks of earlier runs disturbed, show one more HEAD (413 against 228).
 At the assumed prices that is $5.40 per million documents, and $15 a month to store a million of 700 KB.
 
-## Leaks that an independent tester found
+## Two leaks that an independent tester found
 
 | Case | Cause | Fix |
 |---|---|---|
 | Root writes a user's file in a private directory after `rm -r` | The copy kept its owner, whom the lost directory had excluded | Without its directories a copy stays with its owner only if that user wrote it |
 | Root calls `fchown` on a removed file, and writes | The gateway's last owner replaced the host's | If the two disagree, root owns the copy |
-
-A third: `cp -p` over a private file gave the replaced bytes to the source's owner, because `fchown` and `fchmod` reached the saved revision
-while the truncation was unpublished. Now a handle that is replacing saved bytes sends a new owner, group or wider mode with its save, and
-applies only the narrower part at once (`SetAttributesRequest.SplitGrants`, both cores). Saving first was the alternative, but it would
-publish the empty file of a program that calls `fchmod` before it writes. What remains:
-
-- A change by name applies to the saved content, which is what other processes see under that name.
-- The save overrides a `chmod` or `chown` of the same field that another host makes in between. For that reason a mode with setuid or setgid
-  waits only if root sets it.

@@ -21,10 +21,6 @@ func (h *Handle) RecordAttributes(request *protocol.SetAttributesRequest) {
 	case h.copy == nil:
 		request.Mask.Copy(&h.deferred.values, &request.Attributes)
 		(request.Mask & protocol.SetPermissions).Copy(base, &request.Attributes) // for a conflict copy
-		// A save must not restore setuid or setgid after a chown on another host.
-		if request.SetsPrivileges() {
-			h.deferred.mask &^= protocol.SetMode
-		}
 	case request.Mask&protocol.SetMode != 0 && base.Mode&^request.Attributes.Mode != 0:
 		// The next save takes from the copy the permissions that the file has lost.
 		base.Mode &= request.Attributes.Mode

@@ -106,7 +106,7 @@ func (f *File) SetAttributes(caller Caller, request *protocol.SetAttributesReque
 	ctx := s.remote.NewCallContext()
 	request.File = h.inode.Ref
 	var err error
-	if h.isLocal() || h.Copy() == nil && !h.hasUnsavedContent(request) && h.GetSavedRevision() == 0 {
+	if h.isLocal() || h.Copy() == nil && !h.HasWrites() && h.GetSavedRevision() == 0 {
 		_, err = s.setAttributes(ctx, caller, request)
 	} else if err = h.beginTurn(ctx); err == nil {
 		err = h.setOwnAttributes(ctx, caller, request)
@@ -134,13 +134,11 @@ func (h *openHandle) setOwnAttributes(
 	if err != nil {
 		return err
 	}
-	switch {
-	case !h.hasUnsavedContent(request):
-		request.SavedRevision = h.GetSavedRevision()
-	case h.HasExtendedChanges() && request.Extended != nil || h.willLose(newest, request):
+	if h.HasWrites() && (h.HasExtendedChanges() && request.Extended != nil || h.willLose(newest, request)) {
 		return h.deferAttributes(request)
-	case h.IsOverwriting() && request.Extended == nil && hasRequiredOwner(newest, request):
-		return h.deferGrants(ctx, caller, request, &newest.Attributes)
+	}
+	if !h.HasWrites() {
+		request.SavedRevision = h.GetSavedRevision()
 	}
 	stat, err := s.setAttributes(ctx, caller, request)
 	if err == nil && stat.Inode != request.File.Inode {
@@ -149,44 +147,13 @@ func (h *openHandle) setOwnAttributes(
 	return err
 }
 
-// hasUnsavedContent reports whether request describes content that h has yet to save.
-func (h *openHandle) hasUnsavedContent(request *protocol.SetAttributesRequest) bool {
-	return h.HasWrites() || h.IsOverwriting() && request.Mask&protocol.SetPermissions != 0
-}
-
-// deferGrants applies request as SplitGrants divides it. It requires the turn.
-func (h *openHandle) deferGrants(
-	ctx context.Context, caller Caller, request *protocol.SetAttributesRequest, stored *model.Attributes,
-) error {
-	request.User = caller.User
-	immediate, deferred := request.SplitGrants(stored)
-	if immediate.Mask != 0 || deferred.Mask == 0 {
-		if _, err := h.session.setAttributes(ctx, caller, &immediate); err != nil || deferred.Mask == 0 {
-			return err
-		}
-	}
-	if request.ClearsPrivileges { // also those that the file gets before the save
-		h.writing.unprivilegedWriter = request.User
-	} else if deferred.Mask&protocol.SetMode != 0 && request.User == h.writing.unprivilegedWriter {
-		h.writing.unprivilegedWriter = 0
-	}
-	h.DeferAttributes(&deferred)
-	return nil
-}
-
-// hasRequiredOwner reports whether newest, which may be nil, has the owner that request requires.
-func hasRequiredOwner(newest *model.Stat, request *protocol.SetAttributesRequest) bool {
-	return newest != nil &&
-		(request.RequiredOwner == 0 || request.RequiredOwner == model.MakeUser(newest.Attributes.UID))
-}
-
 // fetchStatFor returns the newest state of the file of h. It is nil if the file has no name, or request cannot need it.
 func (h *openHandle) fetchStatFor(ctx context.Context, request *protocol.SetAttributesRequest) (*model.Stat, error) {
 	before := h.getStat().Attributes
 	after := before
 	request.Mask.Copy(&after, &request.Attributes)
 	grantsAccess := after.Mode&^before.Mode != 0 || after.UID != before.UID || after.GID != before.GID
-	if !grantsAccess && !h.hasUnsavedContent(request) {
+	if !grantsAccess && !h.HasWrites() {
 		return nil, nil
 	}
 	reply, err := h.session.fetchFile(ctx, h.inode, protocol.GetFileRequest{CheckBucket: grantsAccess})
@@ -199,7 +166,7 @@ func (h *openHandle) fetchStatFor(ctx context.Context, request *protocol.SetAttr
 // willLose reports whether the unsaved writes of h have lost a race with newest, which may be nil, and the file has the
 // owner that request requires.
 func (h *openHandle) willLose(newest *model.Stat, request *protocol.SetAttributesRequest) bool {
-	if !hasRequiredOwner(newest, request) {
+	if newest == nil || request.RequiredOwner != 0 && request.RequiredOwner != model.MakeUser(newest.Attributes.UID) {
 		return false
 	}
 	base := h.Base().Stat.Revision

@@ -13,13 +13,10 @@ import (
 
 // SetCopyAttributes applies an fchmod, fchown, futimens or fsetxattr of thread to the conflict copy of h or to the one that
 // its next save will make. The program means the content that it has written, and not that of the winner.
-// For the same reason, a change that grants access waits for the save that replaces the saved bytes.
 // If isApplied is false and err is nil, the change belongs to the file.
 func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetAttributesRequest) (isApplied bool, err error) {
 	h.file.mutex.Lock()
-	isOverwriting := h.state.IsOverwriting() && request.Mask&protocol.SetPermissions != 0
-	mayHaveLost := (h.state.IsConflicted() || h.state.HasWrites() || h.state.GetSavedRevision() != 0 || isOverwriting) &&
-		!h.state.IsLocal()
+	mayHaveLost := (h.state.IsConflicted() || h.state.HasWrites() || h.state.GetSavedRevision() != 0) && !h.state.IsLocal()
 	h.file.mutex.Unlock()
 	if !mayHaveLost || !h.isDescribedByCall(thread) {
 		return false, nil
@@ -32,8 +29,7 @@ func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetA
 	}
 	h.file.mutex.Lock()
 	isConflicted, target := h.state.IsConflicted(), h.state.Target()
-	isOverwriting = isOverwriting && h.state.IsOverwriting() // A save can have finished meanwhile.
-	if !isConflicted && !h.state.HasWrites() && !isOverwriting {
+	if !isConflicted && !h.state.HasWrites() {
 		request.SavedRevision = h.state.GetSavedRevision()
 	}
 	h.file.mutex.Unlock()
@@ -50,40 +46,12 @@ func (h *Handle) SetCopyAttributes(thread process.Thread, request *protocol.SetA
 		}
 	} else if request.Extended != nil {
 		return h.deferExtendedChange(ctx, request)
-	} else if newest, err := h.fetchOwnedStat(ctx, request); newest == nil {
+	} else if willLose, err := h.predictConflict(ctx, request); !willLose {
 		return false, err
-	} else if willLose := h.willLoseTo(newest); !willLose && isOverwriting {
-		return h.deferGrants(thread, request, &newest.Attributes)
-	} else if !willLose {
-		return false, nil
 	}
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
 	h.state.SetCopyAttributes(request)
-	return true, nil
-}
-
-// deferGrants applies request as SplitGrants divides it. It requires h.operation.
-func (h *Handle) deferGrants(
-	thread process.Thread, request *protocol.SetAttributesRequest, stored *model.Attributes,
-) (isApplied bool, err error) {
-	immediate, deferred := request.SplitGrants(stored)
-	if deferred.Mask == 0 {
-		return false, nil
-	}
-	if immediate.Mask != 0 {
-		if _, err := h.client.SetAttributes(thread, &immediate); err != nil {
-			return false, err
-		}
-	}
-	h.file.mutex.Lock()
-	defer h.file.mutex.Unlock()
-	if request.ClearsPrivileges { // also those that the file gets before the save
-		h.unprivilegedWriter = request.User
-	} else if deferred.Mask&protocol.SetMode != 0 && request.User == h.unprivilegedWriter {
-		h.unprivilegedWriter = 0
-	}
-	h.state.SetCopyAttributes(&deferred)
 	return true, nil
 }
 
@@ -145,33 +113,18 @@ func (h *Handle) FindDescribedCopy(thread process.Thread) (model.FileRef, bool) 
 
 // predictConflict reports whether the unsaved writes of h have lost a race, and the file has the owner that request requires.
 func (h *Handle) predictConflict(ctx context.Context, request *protocol.SetAttributesRequest) (bool, error) {
-	newest, err := h.fetchOwnedStat(ctx, request)
-	return newest != nil && h.willLoseTo(newest), err
-}
-
-// fetchOwnedStat returns the newest stat of the file of h, or nil if that is gone or lacks request.RequiredOwner.
-func (h *Handle) fetchOwnedStat(ctx context.Context, request *protocol.SetAttributesRequest) (*model.Stat, error) {
-	reply, err := call(ctx, h.client, mountrpc.GetFile,
-		&protocol.GetFileRequest{File: h.GetFileRef(), CheckBucket: h.grantsAccess(request)})
+	reply, err := call(ctx, h.client, mountrpc.GetFile, &protocol.GetFileRequest{File: h.GetFileRef(), CheckBucket: h.grantsAccess(request)})
 	if isGone(err) {
-		return nil, nil
+		return false, nil
 	} else if err != nil {
-		return nil, err
+		return false, err
 	}
-	newest := &reply.Snapshot.Stat
-	if request.RequiredOwner != 0 && request.RequiredOwner != model.MakeUser(newest.Attributes.UID) {
-		return nil, nil
-	}
-	return newest, nil
-}
-
-// willLoseTo reports whether the next save of h would lose to newest.
-func (h *Handle) willLoseTo(newest *model.Stat) bool {
 	h.file.mutex.Lock()
 	defer h.file.mutex.Unlock()
-	base := h.state.Base().Stat.Revision
+	newest, base := &reply.Snapshot.Stat, h.state.Base().Stat.Revision
 	canMerge := h.state.Phase() == filestate.Appended || h.isLocked() || h.client.guards.isGuarded(h)
-	return newest.ImportRevision > base || newest.Revision > base && newest.Size > 0 && !canMerge
+	hasOwner := request.RequiredOwner == 0 || request.RequiredOwner == model.MakeUser(newest.Attributes.UID)
+	return hasOwner && (newest.ImportRevision > base || newest.Revision > base && newest.Size > 0 && !canMerge), nil
 }
 
 // grantsAccess reports whether request can give the file of h to more users.

@@ -90,9 +90,6 @@ func (f *File) ApplyAttributes(request *protocol.SetAttributesRequest) {
 	for _, handle := range f.handles {
 		if handle.conflictCopy == nil {
 			request.Mask.Copy(&handle.deferredAttributes, &request.Attributes)
-			if request.SetsPrivileges() { // A save must not restore them after a chown on another host.
-				handle.deferredMask &^= protocol.SetMode
-			}
 			(request.Mask & permissionMask).Copy(&handle.base.Stat.Attributes, &request.Attributes) // for a conflict copy
 		} else if request.Mask&protocol.SetMode != 0 {
 			handle.revokedCopyMode |= ^request.Attributes.Mode
