@@ -106,7 +106,9 @@ func TestFullDisksAreNamedWithoutAQuorum(t *testing.T) {
 func TestBacklogIsUnknownWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, replicatedCluster)
-	f.setStoreFaults(throttledExports)
+	rule := throttledExports.Rules[0]
+	rule.Action = control.Fail // SlowDown would make the later saves wait for the earlier ones.
+	f.setStoreFaults(control.Faults{Rules: []control.Rule{rule}})
 	f.runScript(0, `for index in $(seq 36); do echo content >saved$index; done`)
 	f.Gateways[1].Kill()
 	f.Gateways[2].Kill()
