@@ -220,3 +220,27 @@ func TestFormerOwnerOfARemovedFileReadsNoLaterSave(t *testing.T) {
 	f.requireRetainedCopies(retainedCopies{"doc": {"secret"}})
 	require.Empty(t, f.hosts[0].listHistory(1001, "doc"))
 }
+
+func TestCopyWithAttributesDoesNotGiveAwayTheContentThatItReplaces(t *testing.T) {
+	skipUnlessRoot(t)
+	t.Run("default", func(t *testing.T) { checkCopyWithAttributes(t, startSmallCluster(t)) })
+	t.Run("new-core", func(t *testing.T) { checkCopyWithAttributes(t, startNewCoreCluster(t)) })
+}
+
+func checkCopyWithAttributes(t *testing.T, f *fixture) {
+	host := f.hosts[0]
+	metadata := map[string]string{"file-owner": "0", "file-group": "0", "file-permissions": "0100600"}
+	for name, content := range map[string]string{"written": "public", "emptied": ""} {
+		f.putObjectWithUserMetadata(name, "secret", metadata)
+		f.runTool("sync", f.directory+"/"+name)
+		require.Equal(t, fmt.Sprint("1001:1002:4755:", len(content)), strings.TrimSpace(host.runScript(fmt.Sprintf(
+			`printf '%s' > source; chown 1001:1002 source; chmod 4755 source; cp -p source %s
+			stat -c %%u:%%g:%%a:%%s %[2]s`,
+			content, name))))
+		f.runTool("sync", "/")
+		require.NotContains(t, host.listHistory(1001, name), "secret")
+	}
+	f.requireRetainedCopies(retainedCopies{"written": {"secret"}, "emptied": {"secret"}})
+	require.NotContains(t, host.listHistory(1001, "written"), "secret")
+	require.NotContains(t, host.listHistory(1001, "emptied"), "secret")
+}

@@ -52,3 +52,9 @@ At the assumed prices that is $5.40 per million documents, and $15 a month to st
 |---|---|---|
 | Root writes a user's file in a private directory after `rm -r` | The copy kept its owner, whom the lost directory had excluded | Without its directories a copy stays with its owner only if that user wrote it |
 | Root calls `fchown` on a removed file, and writes | The gateway's last owner replaced the host's | If the two disagree, root owns the copy |
+
+A third: `cp -p` over a private file gave the retained copy of the replaced bytes to the source's owner, because `fchown` reaches the saved revision
+while the truncation is unpublished. I first deferred such grants to the save (d469501). A tester showed within minutes that this undid a later `chmod`
+from another host, kept setuid across a `chown`, and refused the new owner an open by name, so I reverted it. Now the gateway gives the copy to root
+if the replacing save follows an unexported `chown`. That does not cover a handle that stays open: until its save the new owner can read the old bytes
+by name, and after the export delay they become a version with that owner.

@@ -280,13 +280,26 @@ func (v victim) makeConflictCopy(txn *statemachine.Txn, directory *Directory, na
 func (v victim) makeRetainedCopy(txn *statemachine.Txn, directory *Directory, name string, r *replacement) {
 	switch {
 	case v.role != roleRevision:
-		retainContent(txn, directory, name, v.write.describeContent(), CauseUnreadObject)
+		retainContent(txn, directory, name, v.excludeNewOwner(r, v.write.describeContent()), CauseUnreadObject)
 		v.write.IsRetained = true
 	case r.action == actionImport:
 		retainContent(txn, directory, name, v.entry.describeContent(), CauseObjectWrite)
 	default:
-		retainContent(txn, directory, name, v.entry.describeContent(), CauseUnreadSave)
+		retainContent(txn, directory, name, v.excludeNewOwner(r, v.entry.describeContent()), CauseUnreadSave)
 	}
+}
+
+// excludeNewOwner gives source, the content of v, to root if r is a save that follows an unexported chown. That can
+// have been meant for the saved bytes only, as in `cp -p`, since a truncation is published with its save.
+func (v victim) excludeNewOwner(r *replacement, source *ExportSource) *ExportSource {
+	if v.entry == nil || r.action != actionEdit && r.action != actionEmpty {
+		return source
+	}
+	if change := v.entry.Sync.PermissionChange; change != nil && change.Mask&protocol.SetUID != 0 {
+		attributes := &source.Snapshot.Stat.Attributes
+		attributes.UID, attributes.Mode = 0, attributes.Mode&0o700
+	}
+	return source
 }
 
 // displaceImportedName moves the content of entry, which has lost to request, to a conflict copy.
