@@ -60,12 +60,14 @@ require_equal(read_file(remote + "doc"), b"BB")`)
 }
 
 func TestUnlockEndsTheTruncationOfAFileThatWasAlreadyEmpty(t *testing.T) {
-	for _, lockName := range []string{"queue", "lock"} {
-		t.Run(lockName, func(t *testing.T) {
+	for name, variant := range map[string]struct{ lockName, written string }{
+		"its own lock": {"queue", ""}, "another lock": {"lock", ""}, "after a write": {"queue", "X"},
+	} {
+		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)
 			f.runPython(`
 def run_locked(directory, change):
-    lock = os.open(directory + "` + lockName + `", os.O_RDWR)
+    lock = os.open(directory + "` + variant.lockName + `", os.O_RDWR)
     fcntl.lockf(lock, fcntl.LOCK_EX)
     change()
     fcntl.lockf(lock, fcntl.LOCK_UN)
@@ -73,7 +75,7 @@ def run_locked(directory, change):
 for name in ("queue", "lock"):
     write_file(local + name, b"")
 queue = os.open(local + "queue", os.O_RDWR)
-run_locked(local, lambda: os.ftruncate(queue, 0))
+run_locked(local, lambda: (os.write(queue, b"` + variant.written + `"), os.ftruncate(queue, 0)))
 run_locked(remote, lambda: write_file(remote + "queue", b"AAAA", 0))
 run_locked(local, lambda: os.pwrite(queue, b"B", 0))`)
 			f.waitForTree(tree{"queue": "BAAA", "lock": ""})

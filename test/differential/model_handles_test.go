@@ -285,6 +285,8 @@ func (m *model) resizeHandle(h *handle, size int) {
 	h.content, h.retainedSize, h.isResized, h.isUnordered = resizeContent(h.content, size), min(h.retainedSize, size), true, true
 	m.rejectIf(h.written != 0 && h.written&makeCells(0, size) == 0 || h.content == h.getBaseContent()) // Do undone changes count?
 	h.written &= makeCells(0, size)
+	isCallers := func(held *grant) bool { return held.thread == m.thread }
+	h.mayBeUnlocked = h.mayBeUnlocked || !slices.ContainsFunc(m.grants, isCallers)
 	h.writers = append(h.writers, m.caller)
 	h.file.markOptionalPreviews()
 }
@@ -372,6 +374,7 @@ func (h *handle) isRemovedByOtherHost() bool {
 // saveHandle publishes the changes of h, merges them, or keeps them as a conflict copy.
 func (m *model) saveHandle(h *handle) {
 	f := h.file
+	h.mayHaveSettled = h.mayHaveSettled || h.expectsEmpty && m.mayHoldLock(h)
 	defer func() { h.isInRewrite, m.hasFailed = false, m.hasFailed || h.hasLostEdit }()
 	if h.isAppending {
 		h.isAppending, f.saveTime = false, m.time
@@ -381,7 +384,7 @@ func (m *model) saveHandle(h *handle) {
 		m.rejectIf(h.expectsEmpty && h.hasSibling(func(other *handle) bool {
 			return other.isWritable() && other.base < len(f.revisions)-1 && m.caller.isOrDescendsFrom(other.opener)
 		}))
-		h.writers, h.mayHaveSettled = nil, h.mayHaveSettled || h.expectsEmpty && m.mayHoldLock(h)
+		h.writers = nil
 		return
 	}
 	// The order of two saves in one call, or of a save and a pending append, is open.

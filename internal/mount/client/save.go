@@ -94,7 +94,7 @@ func (h *Handle) publishDraft(ctx context.Context, unlock *protocol.LockRequest)
 		return false, err
 	}
 	h.file.mutex.Lock()
-	h.state.FinishSaveCall(saved == nil && h.getWriteLock() != filestate.NoLock)
+	h.state.FinishSaveCall(h.getWriteLock() != filestate.NoLock)
 	h.file.mutex.Unlock()
 	return saved != nil && saved.Unlock != nil, cmp.Or(h.awaitOwnExport(ctx), h.checkLostEdit())
 }
