@@ -17,6 +17,9 @@ func TestPutThatBeatsAnotherFileKeepsThePermissionsOfTheFileThatItReplaced(t *te
 		"two-renames":      "create d/tmp; mv d/tmp d/doc; create d/tmp; mv d/tmp d/doc",
 		"unlink":           "rm d/doc; create d/doc",
 		"directory-rename": "mkdir n; create n/doc; mv d old; mv n d",
+		"symlink":          "rm d/doc; ln -s target d/doc",
+		"symlink-rename":   "ln -s target d/tmp; mv -T d/tmp d/doc",
+		"moved-symlink":    "mkdir n; ln -s target n/doc; mv d old; mv n d",
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startMinimalCluster(t)

@@ -25,3 +25,10 @@ The cost is that the winner's open descriptors lose the name, as after any renam
 
 The winner's import stamp named its inode, and taking over the content rewrote that number. The key table still had the original stamp, so the next export took the
 import for one that nobody had ordered, and copied it again. A stamp now keeps its original inode for that comparison.
+
+## Open: who may read the winner through an older descriptor
+
+The descriptors of the renamed inode were opened under other permissions than the winner's. We tried raising `CreationRevision`, which excludes them from the new content,
+if the winner is more private or in another directory. That is too strict: after any losing rename across directories their locks fail with EIO, the renamer's own included.
+It is also incomplete: a reader of the temporary file can still read a private winner after `flock` (a 0600 object in the same directory, or a 0700 directory with a late feed).
+An access check of the descriptor's user against the current path, at each advance, would probably replace both; nobody has tried it.

@@ -97,8 +97,9 @@ func replaceContent(
 	request *keytable.Import, replacesOtherFile bool,
 ) *namespace.Entry {
 	attributes, hasPrevious := resolveImportedAttributes(txn, directory, location, entry, request)
+	isVacant := isNameWithoutFile(txn, entry, request)
 	// The file that the version replaces has left with its directory, so only the bucket has its permissions.
-	hasLeft := entry == nil && !hasPrevious || replacesOtherFile && entry.Sync.ReplacedPermissions == nil
+	hasLeft := isVacant && !hasPrevious || replacesOtherFile && entry.Sync.ReplacedPermissions == nil
 	replacesMovedFile := hasLeft && request.Previous != "" && request.Missing&protocol.SetPermissions != 0 &&
 		!request.Mode.IsRecovery() && txn.ClusterVersion >= 3
 	vacatedWrites := namespace.FindVacatedWrites(txn, directory, location, entry, request.Previous != "")
@@ -155,6 +156,16 @@ func replaceContent(
 	return entry
 }
 
+// isNameWithoutFile reports whether entry is nil, or a symlink that the key of request has never stored. Neither has
+// the permissions of the version that request replaces.
+func isNameWithoutFile(txn *statemachine.Txn, entry *namespace.Entry, request *keytable.Import) bool {
+	if entry == nil {
+		return true
+	}
+	return txn.ClusterVersion >= 4 && entry.Stat.Kind == model.KindSymlink && request.Kind == model.KindFile &&
+		(entry.Sync.Source == nil || entry.Sync.Source.Key != request.Key)
+}
+
 // hasOtherFileAtKey reports whether request replaces the version of a file that had the name before entry, which may be
 // nil.
 func hasOtherFileAtKey(txn *statemachine.Txn, entry *namespace.Entry, request *keytable.Import) bool {
@@ -200,7 +211,7 @@ func resolveImportedAttributes(txn *statemachine.Txn, directory *namespace.Direc
 		if request.Previous != "" && !request.Mode.IsRecovery() {
 			previous = new(replaced.GetKeyAttributes())
 		}
-	} else if replaced == nil && request.Kind == model.KindFile && request.Previous != "" {
+	} else if isNameWithoutFile(txn, replaced, request) && request.Kind == model.KindFile && request.Previous != "" {
 		if former := namespace.TakeFormerFile(txn, location); former != nil {
 			previous = &former.Attributes
 		}
