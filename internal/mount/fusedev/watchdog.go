@@ -1,6 +1,7 @@
 package fusedev
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -65,13 +66,25 @@ func RunWatchdogIfRequested() {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		os.Exit(0)
 	}()
-	<-killed
+	select {
+	case <-killed:
+	case <-time.After(exitTimeout): // The runtime discards a signal that precedes Notify.
+		if !isParentExiting() {
+			<-killed
+		}
+	}
 	time.Sleep(exitTimeout)
 	_, _ = os.Stdout.WriteString("1") // It is the abort file, or else /dev/null.
 	if id, _ := strconv.ParseUint(os.Args[3], 10, 64); id != 0 {
 		forceUnmount(os.Args[2], id)
 	}
 	os.Exit(0)
+}
+
+// isParentExiting reports whether the main thread of the parent process has ended, while another one remains.
+func isParentExiting() bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", os.Getppid()))
+	return bytes.Contains(status, []byte("\nState:\tZ"))
 }
 
 // forceUnmount aborts the connection of the mount on directory, if id is its readMountID. It needs root.
