@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,6 +38,12 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 	flags := command.Flags()
 	flags.Float64Var(&config.FileLoad, "load", 0.1, "multiple of the peak: 1 is 60,000 file operations/s and 15,000 PUT/s")
 	flags.Float64Var(&config.ObjectLoad, "object-load", 0, "a different multiple for PUTs and GETs (default --load)")
+	flags.StringToIntVar(&config.ActionRates, "action-rates", nil,
+		"instead of the mix, run NAME=RATE actions per second; names: "+strings.Join(claims.ListActionNames(), ", "))
+	command.MarkFlagsMutuallyExclusive("action-rates", "load")
+	command.MarkFlagsMutuallyExclusive("action-rates", "object-load")
+	flags.StringVar(&config.ProfileDirectory, "profile-dir", "",
+		"write CPU profiles, allocation profiles and metrics of the load to this `directory`")
 	flags.DurationVar(&config.Duration, "duration", 30*time.Second, "length of the measured load")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the schedule (default random)")
 	flags.IntVar(&config.DocumentCount, "documents", defaultClaimsDocuments, "number of documents that the load draws from")
@@ -57,7 +64,9 @@ func init() {
 		Example: `  duplexfs bench claims --cluster duplexfs-dev/cluster.json --load 0.1 --duration 30s
   duplexfs bench claims --hosts 400 --load 0.5 --duration 1m`,
 	}
-	addClaimsBenchmark(command, func(ctx context.Context, config claims.Config) (any, error) {
+	var inProcessHostCount int
+	target := addClaimsBenchmark(command, func(ctx context.Context, config claims.Config) (any, error) {
+		config.InProcessHostCount = inProcessHostCount
 		results, err := claims.Run(ctx, config)
 		if err != nil {
 			return nil, err
@@ -71,6 +80,14 @@ func init() {
 		}
 		return results.BuildReport(), os.WriteFile(resultsPath, encoded, 0o644)
 	})
+	command.Flags().IntVar(&inProcessHostCount, "in-process-hosts", 0,
+		"bypass FUSE: instead of mounts, run this many hosts inside the generator")
+	command.MarkFlagsMutuallyExclusive("hosts", "in-process-hosts")
+	command.PreRun = func(*cobra.Command, []string) {
+		if inProcessHostCount != 0 {
+			target.config.Hosts = 0
+		}
+	}
 	command.Flags().StringVar(&resultsPath, "results", "", "also write the histograms and the timeline to this `file`, for bench merge")
 
 	benchCommand.AddCommand(&cobra.Command{

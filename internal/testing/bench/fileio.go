@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readSize is the buffer size of cat and cp.
-const readSize = 128 << 10
+// ReadSize is the buffer size of cat and cp.
+const ReadSize = 128 << 10
 
 // File makes exactly one system call per method. os.File would add fstat, fcntl and epoll_ctl
 // calls that the workloads do not specify.
@@ -63,9 +63,9 @@ func (f File) ReadAt(buffer []byte, offset int64) (count int, err error) {
 // ReadAll returns the whole file, in the memory of buffer if it fits.
 func (f File) ReadAll(buffer []byte) ([]byte, error) {
 	for buffer = buffer[:0]; ; {
-		buffer = slices.Grow(buffer, readSize)
-		count, err := f.ReadAt(buffer[len(buffer):len(buffer)+readSize], int64(len(buffer)))
-		if buffer = buffer[:len(buffer)+count]; count < readSize {
+		buffer = slices.Grow(buffer, ReadSize)
+		count, err := f.ReadAt(buffer[len(buffer):len(buffer)+ReadSize], int64(len(buffer)))
+		if buffer = buffer[:len(buffer)+count]; count < ReadSize {
 			return buffer, err
 		}
 	}

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 )
@@ -78,6 +80,11 @@ func (i *Info) GetGatewayAddresses() []string {
 		addresses[index] = gateway.Address
 	}
 	return addresses
+}
+
+// LoadAuthority returns the authority that signs the certificates of hosts. It is beside AdminTLSDirectory.
+func (i *Info) LoadAuthority() (*pki.Authority, error) {
+	return pki.LoadAuthority(filepath.Join(filepath.Dir(i.AdminTLSDirectory), "ca"))
 }
 
 // GetMountPaths returns the mount point of each host.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path"
 	"slices"
 	"sync"
@@ -22,7 +21,7 @@ type execution struct {
 	ctx        context.Context
 	source     rand.PCG
 	objects    bench.Objects
-	mount      string // With a final slash.
+	host       bench.Host
 	queueDelay time.Duration
 	buffer     []byte
 }
@@ -35,7 +34,7 @@ func (g *generator) withExecution(ctx context.Context, next action, use func(*ex
 	defer executionPool.Put(e)
 	*e = execution{generator: g, action: next, ctx: ctx, buffer: e.buffer, queueDelay: g.getElapsed() - next.offset}
 	e.source.Seed(next.random, 0)
-	e.mount = g.mounts[e.source.Uint64()%uint64(len(g.mounts))]
+	e.host = g.hosts[e.source.Uint64()%uint64(len(g.hosts))]
 	e.objects = g.clients[next.random%uint64(len(g.clients))]
 	return use(e)
 }
@@ -51,7 +50,7 @@ func (e *execution) performAction() error {
 	case listAction:
 		return e.listClaim()
 	case editAction, raceAction:
-		return bench.WithFile(e.mount+e.keys.getKey(e.rank), os.O_RDWR, e.editDocument)
+		return e.host.EditFile(e.keys.getKey(e.rank), e.editDocument)
 	case createAction:
 		return e.createDocument(fileSide)
 	case putNewAction:
@@ -67,9 +66,9 @@ func (e *execution) performAction() error {
 
 func (e *execution) statDocument() error {
 	key := e.keys.getKey(e.rank)
-	size, err := bench.GetFileSize(e.mount + key)
+	size, err := e.host.GetFileSize(key)
 	if err == nil && size < simdata.HeaderSize {
-		e.results.Problems.AddViolation("P2", fmt.Errorf("stat of %s returned size %d", e.mount+key, size))
+		e.results.Problems.AddViolation("P2", fmt.Errorf("stat of %s returned size %d", e.host.GetRoot()+key, size))
 	}
 	return err
 }
@@ -79,7 +78,7 @@ func (e *execution) fetchContent(side side, key string) (content []byte, err err
 	if side == objectSide {
 		return e.objects.GetObject(e.ctx, key)
 	}
-	e.buffer, err = bench.ReadFile(e.mount+key, e.buffer)
+	e.buffer, err = e.host.ReadFile(key, e.buffer)
 	return e.buffer, err
 }
 
@@ -123,9 +122,9 @@ func (e *execution) readDocument(side side) error {
 
 func (e *execution) listClaim() error {
 	directory, name := path.Split(e.keys.getKey(e.rank))
-	names, err := bench.ListDirectory(e.mount + directory)
+	names, err := e.host.ListDirectory(directory)
 	if err == nil && !slices.Contains(names, name) {
-		e.results.Problems.AddViolation("P1", fmt.Errorf("the listing of %s omits %s", e.mount+directory, name))
+		e.results.Problems.AddViolation("P1", fmt.Errorf("the listing of %s omits %s", e.host.GetRoot()+directory, name))
 	}
 	return err
 }
@@ -138,7 +137,7 @@ func (e *execution) generateContent(header simdata.Header) []byte {
 }
 
 // saveContent records the latency of write and fsync, plus the delay before the action started.
-func (e *execution) saveContent(file bench.File, content []byte, documentSize int) error {
+func (e *execution) saveContent(file bench.OpenFile, content []byte, documentSize int) error {
 	start := e.getElapsed()
 	err := file.Save(content, 0)
 	if err == nil {
@@ -155,7 +154,9 @@ func (e *execution) writeContent(side side, key string, header simdata.Header) (
 		e.results.addBytes(objectSide, len(content))
 		return e.objects.PutObject(e.ctx, key, content)
 	}
-	return false, bench.WithFile(e.mount+key, bench.CreateFlags, func(file bench.File) error { return e.saveContent(file, content, len(content)) })
+	return false, e.host.CreateFile(key, func(file bench.OpenFile) error {
+		return e.saveContent(file, content, len(content))
+	})
 }
 
 // acknowledgeWrite records that side has saved header in the document of the action.
@@ -169,7 +170,7 @@ func (e *execution) acknowledgeWrite(side side, header simdata.Header) {
 	})
 }
 
-func (e *execution) editDocument(file bench.File) error {
+func (e *execution) editDocument(file bench.OpenFile) error {
 	floor := e.history.getFloor(e.rank, fileSide)
 	err := file.Lock()
 	if err == nil {
@@ -222,7 +223,7 @@ func (e *execution) replaceDocument() error {
 	if _, err := e.writeContent(fileSide, temporaryKey, header); err != nil {
 		return err
 	}
-	if err := bench.RenameFile(e.mount+temporaryKey, e.mount+key); err != nil {
+	if err := e.host.RenameFile(temporaryKey, key); err != nil {
 		return err
 	}
 	e.history.endWrite(header)
@@ -242,7 +243,7 @@ func (e *execution) drawDirectoryIndex(intakeShare float64) uint32 {
 func (e *execution) createDocument(side side) error {
 	header := e.history.beginWrite()
 	sequence := uint32(header.Sequence)
-	file := newFile{e.drawDirectoryIndex(e.config.IntakeShare), sequence, sequence, hashMount(e.mount)}
+	file := newFile{e.drawDirectoryIndex(e.config.IntakeShare), sequence, sequence, hashMount(e.host.GetRoot())}
 	if _, err := e.writeContent(side, e.getNewFileKey(file), header); err != nil {
 		return err
 	}
@@ -266,11 +267,11 @@ func (e *execution) renameOrUnlinkFile() error {
 		e.kind = createAction
 		return e.createDocument(fileSide)
 	}
-	oldPath := e.mount + e.getNewFileKey(file)
+	oldKey := e.getNewFileKey(file)
 	if e.kind == unlinkAction {
-		err := os.Remove(oldPath)
+		err := e.host.RemoveFile(oldKey)
 		if err == nil {
-			e.unreadRemovals.recordUnlink(file, e.mount)
+			e.unreadRemovals.recordUnlink(file, e.host.GetRoot())
 		}
 		return err
 	}
@@ -278,7 +279,7 @@ func (e *execution) renameOrUnlinkFile() error {
 	if e.source.Uint64()%2 == 0 {
 		file.directoryIndex = e.drawDirectoryIndex(0)
 	}
-	err := bench.RenameFile(oldPath, e.mount+e.getNewFileKey(file))
+	err := e.host.RenameFile(oldKey, e.getNewFileKey(file))
 	if err == nil {
 		e.newFiles[fileSide].addFile(file)
 	}

@@ -4,9 +4,11 @@
 package claims
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
@@ -22,6 +24,7 @@ const (
 const (
 	minDocumentCount  = 1_000
 	maxDocumentCount  = 100_000_000
+	maxHostCount      = 10_000
 	maxSizeDivisor    = 64
 	maxGeneratorCount = 1 << 12
 	maxActionCount    = 1 << 30
@@ -30,10 +33,14 @@ const (
 // Config describes one run.
 type Config struct {
 	Cluster *devcluster.Info
+	// InProcessHostCount, if not 0, replaces the mounts of Cluster with that many hosts that bypass FUSE.
+	InProcessHostCount int
 	// FileLoad and ObjectLoad are the load of all generators together, as multiples of the peak.
 	FileLoad, ObjectLoad float64
-	Duration             time.Duration
-	Seed                 uint64
+	// ActionRates, if not nil, replaces the mix and both loads with actions per second, by the name of the action.
+	ActionRates map[string]int
+	Duration    time.Duration
+	Seed        uint64
 	// DocumentCount is the size of the set from which documents are drawn.
 	DocumentCount int
 	// DocumentSetCount divides the documents and the load into sets with independent rankings. 0 stands for 1.
@@ -62,13 +69,23 @@ type Config struct {
 	ReportIncident func(duration time.Duration, err error)
 	// DropsLateActions makes an action that cannot start in time count as dropped, instead of as failed.
 	DropsLateActions bool
+	// ProfileDirectory, if set, receives the files of bench.RecordProfiles.
+	ProfileDirectory string
 	// DuringLoad, if set, runs beside the load. Its context ends with the schedule.
 	DuringLoad func(ctx context.Context) error
 }
 
 func (c *Config) validate() error {
+	names := ListActionNames()
+	for name, rate := range c.ActionRates {
+		if !slices.Contains(names, name) || rate <= 0 {
+			return fmt.Errorf("the action rate is %s=%d, expected a positive rate for one of %v", name, rate, names)
+		}
+	}
 	switch {
-	case len(c.Cluster.Mounts) == 0:
+	case c.InProcessHostCount < 0 || c.InProcessHostCount > maxHostCount:
+		return fmt.Errorf("the in-process host count is %d, expected 0 to %d", c.InProcessHostCount, maxHostCount)
+	case c.getHostCount() == 0:
 		return errors.New("the cluster has no mounts")
 	case !(c.FileLoad > 0 && c.ObjectLoad > 0) || c.Duration <= 0:
 		return fmt.Errorf("file load %v, object load %v and duration %v must be positive", c.FileLoad, c.ObjectLoad, c.Duration)
@@ -88,12 +105,18 @@ func (c *Config) validate() error {
 	return nil
 }
 
+func (c *Config) getHostCount() int { return cmp.Or(c.InProcessHostCount, len(c.Cluster.Mounts)) }
+
 func (c *Config) getSetCount() int { return max(c.DocumentSetCount, 1) }
 
 // getRates returns the actions per second of this generator, by kind.
 func (c *Config) getRates() (rates [actionKindCount]float64) {
 	for kind, definition := range actionDefinitions {
-		rates[kind] = (definition.fileShare*peakActionRate*c.FileLoad + definition.putShare*peakPutRate*c.ObjectLoad) / float64(c.GeneratorCount)
+		rate := definition.fileShare*peakActionRate*c.FileLoad + definition.putShare*peakPutRate*c.ObjectLoad
+		if c.ActionRates != nil {
+			rate = float64(c.ActionRates[definition.name])
+		}
+		rates[kind] = rate / float64(c.GeneratorCount)
 	}
 	return rates
 }

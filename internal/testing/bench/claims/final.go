@@ -125,7 +125,7 @@ func (e *execution) compareDocument(rank int) error {
 
 // compareDirectory returns an error unless both sides list the same names.
 func (e *execution) compareDirectory(directory string) (counts directoryCounts, err error) {
-	names, fileErr := bench.ListDirectory(e.mount + directory)
+	names, fileErr := e.host.ListDirectory(directory)
 	objectNames, objectErr := e.objects.ListKeys(e.ctx, directory+"/")
 	if err := errors.Join(fileErr, objectErr); err != nil {
 		return counts, err

@@ -65,7 +65,8 @@ func (g *generator) selectRanks(isSparse bool) (ranks []int) {
 		}
 	}
 	for rank := range isScheduled {
-		if isScheduled[rank] || !isSparse {
+		// A schedule of only new keys draws no document, but needs claims to put them in.
+		if isScheduled[rank] || !isSparse || g.config.ActionRates != nil && rank < minDocumentCount {
 			ranks = append(ranks, rank)
 		}
 	}
@@ -79,15 +80,15 @@ func (g *generator) listDirectories(ctx context.Context, isSparse bool) error {
 			return nil
 		}
 		return bench.WaitUntil(ctx, time.Now().Add(g.config.ConvergenceTimeout), func() error {
-			_, err := bench.ListDirectory(g.mounts[index/g.config.GeneratorCount%len(g.mounts)] + g.directories[index])
+			_, err := g.hosts[index/g.config.GeneratorCount%len(g.hosts)].ListDirectory(g.directories[index])
 			return err
 		})
 	})
 }
 
-func (g *generator) waitForFile(ctx context.Context, mountIndex int, key string) error {
+func (g *generator) waitForFile(ctx context.Context, hostIndex int, key string) error {
 	return bench.WaitUntil(ctx, time.Now().Add(g.config.ConvergenceTimeout), func() error {
-		_, err := bench.GetFileSize(g.mounts[mountIndex%len(g.mounts)] + key)
+		_, err := g.hosts[hostIndex%len(g.hosts)].GetFileSize(key)
 		return err
 	})
 }

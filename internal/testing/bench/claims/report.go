@@ -56,6 +56,7 @@ type Report struct {
 
 	Cores                map[string]float64 `json:"cores"`
 	CPUPerOperation      map[string]float64 `json:"cpu_us_per_file_operation"`
+	CPUPerAction         map[string]float64 `json:"cpu_us_per_action,omitempty"`
 	PrivateMiB           map[string]uint64  `json:"private_mib"`
 	PeakResidentMiB      map[string]uint64  `json:"peak_resident_mib"`
 	BucketRequests       map[string]int64   `json:"gateway_bucket_requests"`
@@ -89,7 +90,7 @@ func (r *Results) BuildReport() *Report {
 		Actions:           map[string]bench.Latency{}, Cores: map[string]float64{}, CPUPerOperation: map[string]float64{},
 		PrivateMiB: r.Usage.PrivateMiB, PeakResidentMiB: r.Usage.PeakResidentMiB,
 		BucketRequests: r.BucketRequests, FinalChecks: r.FinalChecks, DroppedActions: r.DroppedActions, Problems: &r.Problems,
-		RetainedCopies: r.RetainedCopies,
+		RetainedCopies: r.RetainedCopies, CPUPerAction: map[string]float64{},
 	}
 	var counts [actionKindCount]int64
 	var operationCount, actionCount int64
@@ -112,6 +113,10 @@ func (r *Results) BuildReport() *Report {
 	report.FileByteRate, report.ObjectByteRate = bench.ComputeRatio(r.Bytes[fileSide], seconds*1e6), bench.ComputeRatio(r.Bytes[objectSide], seconds*1e6)
 	for kind, cpuSeconds := range r.Usage.CPUSeconds {
 		report.Cores[kind], report.CPUPerOperation[kind] = bench.ComputeRatio(cpuSeconds, seconds), bench.ComputeRatio(cpuSeconds*1e6, operationCount)
+		if r.Parameters.ActionRates != "" {
+			requestCount := counts[putNewAction] + counts[overwriteAction] + counts[getAction]
+			report.CPUPerAction[kind] = bench.ComputeRatio(cpuSeconds*1e6, actionCount+requestCount)
+		}
 	}
 	report.DailyPrice = bench.PriceRequests(r.BucketRequests, r.Elapsed, bench.Day)
 	report.WriteRequestsPerSave = bench.ComputeRatio(r.sumRequests("PutObject", "CopyObject", "DeleteObject", "DeleteObjects",

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,9 @@ type Parameters struct {
 	SizeDivisor     int     `json:"size_divisor"`
 	StoreProfile    string  `json:"store_profile"`
 	Generators      int     `json:"generators"`
+	// A run with any of the following fields is not the standard workload.
+	BypassesFUSE bool   `json:"bypasses_fuse,omitempty"`
+	ActionRates  string `json:"action_rates,omitempty"`
 }
 
 // Results holds the measurements of one generator, or of several after MergeResults.
@@ -73,18 +77,24 @@ type Second struct {
 }
 
 func newResults(config *Config) *Results {
-	return &Results{
+	results := &Results{
 		Parameters: Parameters{
 			Load: config.FileLoad, ObjectLoad: config.ObjectLoad, DurationSeconds: config.Duration.Seconds(), Seed: config.Seed,
 			Documents: config.DocumentCount, DocumentSets: config.getSetCount(),
 			SizeDivisor: config.SizeDivisor, StoreProfile: config.Cluster.StoreProfile, Generators: config.GeneratorCount,
+			BypassesFUSE: config.InProcessHostCount > 0,
 		},
 		GeneratorIndex: config.GeneratorIndex,
-		MountCount:     len(config.Cluster.Mounts),
+		MountCount:     config.getHostCount(),
 		Edits:          map[int]EditRange{},
 		Usage:          bench.NewUsage(),
 		Timeline:       make([]Second, (config.Duration-1)/time.Second+1),
 	}
+	if config.ActionRates != nil {
+		results.Parameters.Load, results.Parameters.ObjectLoad = 0, 0
+		results.Parameters.ActionRates = strings.TrimPrefix(fmt.Sprint(config.ActionRates), "map")
+	}
+	return results
 }
 
 func (r *Results) updateSecond(offset time.Duration, update Second) {

@@ -15,6 +15,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/progress"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 	"duplexfs.dev/duplexfs/internal/testing/bench"
+	"duplexfs.dev/duplexfs/internal/testing/bench/sessionhost"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
@@ -33,7 +34,7 @@ type generator struct {
 	config  Config
 	keys    keyspace
 	clients []bench.Objects // One for each endpoint.
-	mounts  []string
+	hosts   []bench.Host
 	// directories holds the intake directory and then the listed claims.
 	directories []string
 	results     *Results
@@ -60,7 +61,23 @@ func Run(ctx context.Context, config Config) (*Results, error) {
 		return nil, err
 	}
 	config.Seed = cmp.Or(config.Seed, uint64(rand.Uint32()))
-	g := &generator{config: config, keys: newKeyspace(&config), results: newResults(&config)}
+	if config.InProcessHostCount == 0 {
+		var mounts []bench.Host
+		for _, mount := range config.Cluster.Mounts {
+			mounts = append(mounts, bench.Mount(mount.Path+"/"))
+		}
+		return runOnHosts(ctx, config, mounts)
+	}
+	var results *Results
+	err := sessionhost.WithHosts(ctx, config.Cluster, config.InProcessHostCount, func(hosts []bench.Host) (err error) {
+		results, err = runOnHosts(ctx, config, hosts)
+		return err
+	})
+	return results, err
+}
+
+func runOnHosts(ctx context.Context, config Config, hosts []bench.Host) (*Results, error) {
+	g := &generator{config: config, keys: newKeyspace(&config), hosts: hosts, results: newResults(&config)}
 	info, endpoints := *config.Cluster, config.Cluster.S3Endpoints
 	if len(endpoints) == 0 {
 		endpoints = []string{info.S3Endpoint}
@@ -72,9 +89,6 @@ func Run(ctx context.Context, config Config) (*Results, error) {
 		}
 		defer objects.Close()
 		g.clients = append(g.clients, objects)
-	}
-	for _, mount := range config.Cluster.Mounts {
-		g.mounts = append(g.mounts, mount.Path+"/")
 	}
 	g.recordFeedFaults(ctx)
 	g.config.ConvergenceTimeout = cmp.Or(config.ConvergenceTimeout, bench.ConvergenceLimit+g.results.FeedDelay)
@@ -125,8 +139,8 @@ func (g *generator) waitForStart(ctx context.Context) error {
 	// The start time distinguishes two runs with the same seed on one bucket.
 	runID := rand.NewPCG(g.config.Seed, uint64(startTime.UnixNano())).Uint64()>>runIDShift | 1
 	g.runPrefix = fmt.Sprintf("n%x-", runID)
-	// At most 80% of the actions are writes, which leaves room for the variance of the arrivals.
-	maxWriteCount := int(g.config.estimateActionCount()) + 1000
+	// An action starts at most one write. The margin exceeds the variance of the arrivals.
+	maxWriteCount := int(1.1*g.config.estimateActionCount()) + 1000
 	g.history = newHistory(makeWriter(runID, g.config.GeneratorIndex), g.config.DocumentCount, maxWriteCount)
 	return clock.Sleep(ctx, delay)
 }
@@ -151,6 +165,9 @@ func (g *generator) applyLoad(ctx context.Context) {
 	}
 	if g.config.DuringLoad != nil {
 		background.Go(func() { g.results.Problems.AddFailure(g.config.DuringLoad(scheduleCtx)) })
+	}
+	if g.config.ProfileDirectory != "" {
+		background.Go(func() { g.results.Problems.AddFailure(g.recordProfiles(ctx)) })
 	}
 	var pools [actionKindCount]*workqueue.Pool[action]
 	for kind, definition := range actionDefinitions {
@@ -178,6 +195,16 @@ func (g *generator) applyLoad(ctx context.Context) {
 	g.results.BucketRequests = countRequests()
 	background.Wait()
 	g.recordFeedFaults(ctx)
+}
+
+// recordProfiles omits the first quarter of the run, in which the caches are cold.
+func (g *generator) recordProfiles(ctx context.Context) error {
+	warmUp := g.config.Duration / 4
+	err := clock.Sleep(ctx, warmUp)
+	if err != nil {
+		return err
+	}
+	return bench.RecordProfiles(ctx, g.config.Cluster, g.config.ProfileDirectory, g.config.Duration-warmUp)
 }
 
 func (g *generator) serveAction(ctx context.Context, next action) {

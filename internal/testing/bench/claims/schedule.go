@@ -50,6 +50,14 @@ var actionDefinitions = [actionKindCount]struct {
 	getAction:       {name: "get", putShare: 0.25},
 }
 
+// ListActionNames returns the keys of Config.ActionRates.
+func ListActionNames() (names []string) {
+	for _, definition := range actionDefinitions {
+		names = append(names, definition.name)
+	}
+	return names
+}
+
 // action is one scheduled unit of work.
 type action struct {
 	kind actionKind
