@@ -84,7 +84,8 @@ os.close(reader)`)
 }
 
 func TestUnreadRelativeOfADeferredMergeKeepsAnotherHostsAppend(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	f := useSharedCluster(t)
+	f.runPython(`
 write_file(remote + "log", b"0123")
 appender = os.open(local + "log", os.O_RDWR | os.O_APPEND)
 os.pread(appender, 4, 0)
@@ -94,6 +95,6 @@ write_file(remote + "log", b"THEIRS", os.O_APPEND)
 os.write(appender, b"own")
 os.fsync(appender)
 os.pwrite(writer, b"XXXX", 4)
-require_eio(lambda: os.close(writer))
-require_equal(sorted(read_file(remote + name) for name in os.listdir(remote)), [b"abcdTHEIRSown", b"abcdXXXX"])`)
+os.close(writer)`)
+	f.waitForTree(tree{"log": "abcdXXXXRSown", retainedPrefix + "log": "abcdTHEIRSown"})
 }

@@ -10,6 +10,8 @@ import (
 
 func TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead(t *testing.T) {
 	const rewrite = `os.ftruncate(notes, 0); os.pwrite(notes, b"ONE", 0)`
+	// A read through the page cache does not show which bytes the program has got.
+	replacedTree := tree{"notes": "ONE", retainedPrefix + "notes": "one+two"}
 	for name, variant := range map[string]struct {
 		calls    string
 		expected tree
@@ -21,9 +23,9 @@ func TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead(t *testing.T) {
 		"read by path":       {`read_file(local + "notes"); ` + rewrite, tree{"notes": "ONE"}},
 		"open by path":       {`open(local + "notes").close(); ` + rewrite, tree{"notes": "one+two", "notes.conflict": "ONE"}},
 		"short read by path": {`os.read(os.open(local + "notes", os.O_RDONLY), 4); ` + rewrite, tree{"notes": "one+two", "notes.conflict": "ONE"}},
-		"short sendfile":     {`os.sendfile(os.memfd_create("header"), os.open(local + "notes", os.O_RDONLY), 0, 1); ` + rewrite, tree{"notes": "one+two", "notes.conflict": "ONE"}},
-		"short cached read":  {`os.read(os.open(local + "notes", os.O_RDWR | os.O_SYNC), 4); ` + rewrite, tree{"notes": "one+two", "notes.conflict": "ONE"}},
-		"whole cached read":  {`os.read(os.open(local + "notes", os.O_RDWR | os.O_SYNC), 9); ` + rewrite, tree{"notes": "ONE"}},
+		"short sendfile":     {`os.sendfile(os.memfd_create("header"), os.open(local + "notes", os.O_RDONLY), 0, 1); ` + rewrite, replacedTree},
+		"short cached read":  {`os.read(os.open(local + "notes", os.O_RDWR | os.O_SYNC), 4); ` + rewrite, replacedTree},
+		"whole cached read":  {`os.read(os.open(local + "notes", os.O_RDWR | os.O_SYNC), 9); ` + rewrite, replacedTree},
 		"lock":               {`fcntl.flock(notes, fcntl.LOCK_EX); ` + rewrite, tree{"notes": "ONE"}},
 		"edit of the start":  {`os.pwrite(notes, b"ONE", 0)`, tree{"notes": "ONE+two"}},
 	} {
@@ -68,15 +70,9 @@ os.pwrite(notes, b"ONE", 0)`)
 	}
 }
 
-// A handle with O_SYNC uses the page cache.
-func TestReadAheadOfASynchronousHandleIsNoReadOfTheAppend(t *testing.T) {
-	for name, variant := range map[string]struct {
-		call     string
-		expected tree
-	}{
-		"start":  {`os.pread(notes, 4, 0)`, tree{"notes": "one+two", "notes.conflict": "one!two"}},
-		"append": {`os.read(notes, 4)`, tree{"notes": "one!two"}},
-	} {
+// A handle with O_SYNC uses the page cache, so both reads send the same request.
+func TestOverwriteOfAnAppendThatWasReadAheadRetainsIt(t *testing.T) {
+	for name, call := range map[string]string{"start": `os.pread(notes, 4, 0)`, "append": `os.read(notes, 4)`} {
 		t.Run(name, func(t *testing.T) {
 			f := useSharedCluster(t)
 			f.runPython(`
@@ -86,9 +82,11 @@ os.read(notes, 9)
 write_file(remote + "notes", b"+two", os.O_APPEND)
 while os.fstat(notes).st_size == 3:
     time.sleep(0.01)
-` + variant.call + `
-` + formatEditSave(`os.pwrite(notes, b"!two", 3)`, variant.expected))
-			f.waitForTree(variant.expected)
+` + call + `
+os.pwrite(notes, b"!two", 3)
+os.pwrite(notes, b"T", 4)`)
+			f.waitForTree(tree{"notes": "one!Two"})
+			f.requireRetainedCopies(retainedCopies{"notes": {"one+two"}})
 		})
 	}
 }

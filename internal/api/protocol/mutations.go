@@ -143,6 +143,9 @@ type LastRead struct {
 	Known FileRevision
 	// LockedInode is the file at the name if the process has locked it, or 0.
 	LockedInode model.InodeID
+	// IsUnproven says that a save replaces appended bytes which the host cannot prove that the process has read. The
+	// replaced revision becomes a retained copy.
+	IsUnproven bool
 }
 
 // AttributeMask selects fields of model.Attributes.

@@ -361,8 +361,8 @@ func (z *EarlierImport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LastRead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBool(o, z.Exists)
 	o = msgp.AppendUint64(o, z.ImportIndex)
 	if z.PathImportIndex == nil {
@@ -391,6 +391,7 @@ func (z *LastRead) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LockedInode")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsUnproven)
 	return
 }
 
@@ -478,6 +479,14 @@ func (z *LastRead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnproven, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnproven")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -498,7 +507,7 @@ func (z *LastRead) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
-	s += z.Inode.Msgsize() + z.Revision.Msgsize() + msgp.BoolSize + z.Known.Msgsize() + z.LockedInode.Msgsize()
+	s += z.Inode.Msgsize() + z.Revision.Msgsize() + msgp.BoolSize + z.Known.Msgsize() + z.LockedInode.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -64,6 +64,10 @@ type Handle struct {
 	unread                unreadBytes
 	suspectRead           model.Range[bool]
 	revisionReadElsewhere model.Revision
+	// unproven lists the appended bytes that the user may or may not know of. replacesUnproven means that an unsaved
+	// change has replaced one.
+	unproven         model.Ranges[bool]
+	replacesUnproven bool
 
 	// Invariant: preview is nil unless the draft has the content of its base.
 	preview  *preview
@@ -198,7 +202,7 @@ func (h *Handle) Write(write Write, modifyTime int64) {
 	}
 	end := write.Offset + write.Length
 	h.addWrite(write.Offset, end, source{write.Segment, write.Offset - write.SegmentOffset}, write.IsAppend)
-	h.unread.remove(write.Offset, end)
+	h.recordReplacedRange(write.Offset, end)
 	h.state, h.isTruncatedAway = Dirty, false
 }
 
@@ -212,7 +216,7 @@ func (h *Handle) Resize(size uint64, modifyTime int64) {
 		return
 	}
 	h.setSize(size)
-	h.unread.remove(size, endOfFile)
+	h.recordReplacedRange(size, endOfFile)
 	if size == 0 {
 		h.origin, h.expectsEmpty = originTruncation, true
 	} else if h.retained > 0 && len(h.unread.ranges) == 0 {

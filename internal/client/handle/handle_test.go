@@ -100,7 +100,7 @@ func TestEditOfAnAppendThatWasReadIsSaved(t *testing.T) {
 	file := newSavedFile("ab")
 	h := file.open(true)
 	require.True(t, h.AdvanceTo(file.addRevision([]byte("abcd"), change{}), Advance{Cause: ByAppend}))
-	h.RecordRead(2, 4)
+	h.RecordRead(Read{Start: 2, End: 4})
 	file.write(h, 3, []byte("X"), false)
 
 	assert.True(t, file.publish(h).IsExact)

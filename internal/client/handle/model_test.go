@@ -291,7 +291,7 @@ func (m *machine) Resize(t *rapid.T) {
 func (m *machine) Read(t *rapid.T) {
 	h := m.drawHandle(t, isAny)
 	start := rapid.Uint64Range(0, h.Size()).Draw(t, "start")
-	h.RecordRead(start, rapid.Uint64Range(start, h.Size()).Draw(t, "end"))
+	h.RecordRead(Read{Start: start, End: rapid.Uint64Range(start, h.Size()).Draw(t, "end")})
 	m.check(t, "read")
 }
 

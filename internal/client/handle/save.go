@@ -94,6 +94,7 @@ func (h *Handle) NewSaveRequest(file model.FileRef, isLocked, needsBase bool) *p
 		ModifyTime: h.modifyTime, AdvancesTime: !h.isTimeExplicit,
 		Mask: h.deferred.mask, Attributes: h.deferred.values, ExtendedChanges: h.deferred.changes,
 	}
+	request.LastRead.IsUnproven = h.replacesUnproven && !isLocked
 	if h.copy != nil {
 		request.File, request.SurvivesRemoval = *h.copy, true
 	}
@@ -160,7 +161,7 @@ func (h *Handle) FinishSave(request *protocol.SaveRequest, reply *protocol.FileR
 	if h.unread.isUnexpected {
 		h.unread = unreadBytes{}
 	}
-	h.unread.before = nil
+	h.unread.before, h.replacesUnproven = nil, false
 	h.expectsEmpty = h.origin == originTruncation && request.BaseSize == 0 && request.Size == 0
 	if request.Locked {
 		h.ForgetTruncation()

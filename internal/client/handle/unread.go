@@ -10,6 +10,9 @@ import (
 // An advance can give a handle bytes that its program does not know of: a size query follows another writer's
 // append, for example. A change that replaces such bytes races with their writer, however the requests were ordered,
 // so its save becomes a conflict copy. A lock on the file ends the doubt: what its holder changes is deliberate.
+//
+// Where the requests do not show whether the program knows of such bytes, they are unproven instead of unread. A save
+// that replaces one succeeds, and the revision that it replaces becomes a retained copy.
 
 // Beyond maxUnreadRangeCount, the bytes between the unread ranges count as unread too.
 const maxUnreadRangeCount = 1024
@@ -52,23 +55,29 @@ type unreadBytes struct {
 	followsLock bool
 }
 
-func (u *unreadBytes) add(start, end uint64) { u.setRange(start, end, true) }
+func (u *unreadBytes) add(start, end uint64) { setRange(&u.ranges, start, end, true) }
 
 func (u *unreadBytes) remove(start, end uint64) {
-	if len(u.ranges) > 0 {
-		u.setRange(start, end, false)
-	}
+	setRange(&u.ranges, start, end, false)
 	if len(u.ranges) == 0 && !u.isSuperseded {
 		*u = unreadBytes{}
 	}
 }
 
-func (u *unreadBytes) setRange(start, end uint64, isUnread bool) {
-	if start < end {
-		u.ranges.SetRange(model.Range[bool]{Start: start, End: end, Value: isUnread}, nil)
+func setRange(ranges *model.Ranges[bool], start, end uint64, isIncluded bool) {
+	if start < end && (isIncluded || len(*ranges) > 0) {
+		ranges.SetRange(model.Range[bool]{Start: start, End: end, Value: isIncluded}, nil)
 	}
-	if count := len(u.ranges); count > maxUnreadRangeCount {
-		u.ranges = model.Ranges[bool]{{Start: u.ranges[0].Start, End: u.ranges[count-1].End, Value: true}}
+	if all := *ranges; len(all) > maxUnreadRangeCount {
+		*ranges = model.Ranges[bool]{{Start: all[0].Start, End: all[len(all)-1].End, Value: true}}
+	}
+}
+
+// recordReplacedRange follows a change of [start, end).
+func (h *Handle) recordReplacedRange(start, end uint64) {
+	h.unread.remove(start, end)
+	if len(h.unproven.ListOverlaps(start, end)) > 0 { // One copy has all unproven bytes.
+		h.unproven, h.replacesUnproven = nil, true
 	}
 }
 
@@ -91,16 +100,24 @@ func (h *Handle) recordUnreadBytes(next *draft, cause Cause) {
 		*unread = unreadBytes{strictness: strictness, isUnexpected: true}
 		unread.add(0, endOfFile)
 	case cause == ByAppend, cause == ByMerge, cause == ByOwnAppend && h.hasRead:
-		h.addUnreadAppends(&next.base.Stat, cause)
+		h.addUnreadAppends(&unread.ranges, &next.base.Stat, cause)
+	case cause == ByOwnAppend: // A program that has never read the file can still know its layout.
+		h.addUnreadAppends(&h.unproven, &next.base.Stat, cause)
+		for _, earlier := range unread.ranges {
+			setRange(&h.unproven, earlier.Start, earlier.End, true)
+		}
+		*unread = unreadBytes{}
 	case cause == ByOtherLock:
 		before, *unread = h.clone(), unreadBytes{}
 		unread.add(suspect.Start, min(suspect.End, next.size))
 	default:
 		*unread = unreadBytes{}
 	}
-	if len(unread.ranges) > 0 || unread.isSuperseded {
-		unread.before, unread.followsLock = before, cause == ByLock || cause == ByOtherLock
+	if len(unread.ranges) == 0 && !unread.isSuperseded {
+		*unread = unreadBytes{}
+		return
 	}
+	unread.before, unread.followsLock = before, cause == ByLock || cause == ByOtherLock
 }
 
 // classifyAdvance reports whether the advance to next surprises a program that takes before for the whole file.
@@ -128,8 +145,8 @@ func (h *Handle) classifyAdvance(before, next *draft, cause Cause) (_ strictness
 	return anyOverwrite, false
 }
 
-// addUnreadAppends marks what newer has beyond the content of h, other than the appends of its own program.
-func (h *Handle) addUnreadAppends(newer *model.Stat, cause Cause) {
+// addUnreadAppends adds to ranges what newer has beyond the content of h, other than the appends of its own program.
+func (h *Handle) addUnreadAppends(ranges *model.Ranges[bool], newer *model.Stat, cause Cause) {
 	start, own := h.base.Stat.Size, h.ownAppend
 	if cause == ByMerge && own.end == 0 { // A lock holder's save has met other records.
 		return
@@ -140,26 +157,43 @@ func (h *Handle) addUnreadAppends(newer *model.Stat, cause Cause) {
 	if newer.AppendBase > h.base.Stat.Revision {
 		start = 0
 	}
-	h.unread.add(start, newer.Size)
+	setRange(ranges, start, newer.Size, true)
 	if cause != ByAppend {
-		h.unread.remove(own.start, own.end)
+		setRange(ranges, own.start, own.end, false)
 	}
 }
 
-// RecordRead records that the user of h has read [start, end), which is empty at the end of the file.
-func (h *Handle) RecordRead(start, end uint64) {
+// Read is a range that a program has been given. It is empty at the end of the file.
+type Read struct {
+	Start, End uint64
+	// IsCached means that the range has filled a cache, of which the program can have seen any part.
+	IsCached bool
+}
+
+// RecordRead records a read by the user of h.
+func (h *Handle) RecordRead(read Read) {
 	h.hasRead = true
-	h.ObservePreview(end)
-	h.markRead(start, end)
+	h.ObservePreview(read.End)
+	h.markRead(read)
 }
 
-func (h *Handle) markRead(start, end uint64) {
-	unread := &h.unread
-	isUnread := start < end && len(unread.ranges.ListOverlaps(start, end)) > 0
-	if isUnread && h.origin != originOpen && !unread.isOverwritten { // The file is evidently not the program's alone.
-		h.origin, unread.ranges = originOpen, nil
+func (h *Handle) markRead(read Read) {
+	if read.Start >= read.End {
+		return
 	}
-	unread.remove(start, end)
+	unread := &h.unread
+	overlaps := unread.ranges.ListOverlaps(read.Start, read.End)
+	if len(overlaps) > 0 && h.origin != originOpen && !unread.isOverwritten { // The file is not the program's alone.
+		h.origin, overlaps, read.Start, read.End = originOpen, unread.ranges, 0, endOfFile
+	}
+	if read.IsCached {
+		for _, overlap := range overlaps {
+			setRange(&h.unproven, max(read.Start, overlap.Start), min(read.End, overlap.End, h.size), true)
+		}
+	} else {
+		setRange(&h.unproven, read.Start, read.End, false)
+	}
+	unread.remove(read.Start, read.End)
 }
 
 // ForgetTruncation records that the program of h has finished a change under a lock. From then on it expects the
@@ -172,16 +206,16 @@ func (h *Handle) HasRead() bool { return h.hasRead }
 // DependsOnReads reports whether RecordReadElsewhere of revision can change the outcome of a save of h.
 func (h *Handle) DependsOnReads(revision model.Revision) bool {
 	return h.isWritable && h.copy == nil && !h.expectsEmpty &&
-		(h.base.Stat.Revision < revision || len(h.unread.ranges) > 0)
+		(h.base.Stat.Revision < revision || len(h.unread.ranges)+len(h.unproven) > 0)
 }
 
-// RecordReadElsewhere records that the program of h has read [start, end) of seen through another handle. It reports
-// whether h has advanced over the appends of seen.
-func (h *Handle) RecordReadElsewhere(seen *model.Snapshot, start, end uint64) (hasAdvanced bool) {
-	hasAdvanced = end > h.size && h.AdvanceTo(seen, Advance{Cause: ByAppend})
-	if seen.Stat.Revision >= h.base.Stat.Revision && start < end {
+// RecordReadElsewhere records that the program of h has made read of seen through another handle. It reports whether h
+// has advanced over the appends of seen.
+func (h *Handle) RecordReadElsewhere(seen *model.Snapshot, read Read) (hasAdvanced bool) {
+	hasAdvanced = read.End > h.size && h.AdvanceTo(seen, Advance{Cause: ByAppend})
+	if seen.Stat.Revision >= h.base.Stat.Revision && read.Start < read.End {
 		h.revisionReadElsewhere = max(h.revisionReadElsewhere, seen.Stat.Revision)
-		h.markRead(start, end)
+		h.markRead(read)
 	}
 	return hasAdvanced
 }
@@ -197,7 +231,7 @@ func (h *Handle) RecordSuspectRead(start, end uint64) {
 
 // FinishLock follows a lock, and the advance that it has caused if there was one.
 func (h *Handle) FinishLock() {
-	h.suspectRead = model.Range[bool]{}
+	h.suspectRead, h.unproven = model.Range[bool]{}, nil
 	switch unread := &h.unread; {
 	case unread.isSuperseded, unread.followsLock, unread.strictness == anyChange:
 		unread.followsLock = false

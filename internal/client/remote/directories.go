@@ -129,8 +129,14 @@ func (c *Client) IsPruned(ctx context.Context, directory model.FileRef, isRoot b
 }
 
 // RestoreDirectory returns the directory at the last known path of lost, and creates it if necessary.
-// Without such a path it returns the root.
-func (c *Client) RestoreDirectory(ctx context.Context, held *Lease, lost model.InodeID) (model.InodeID, error) {
+// Without such a path, as after another host's move to a new directory, it restores fallback, or returns the root.
+func (c *Client) RestoreDirectory(
+	ctx context.Context, held *Lease, lost, fallback model.InodeID,
+) (model.InodeID, error) {
+	_, _, isKnown := c.describeDirectory(lost)
+	if !isKnown {
+		lost = fallback
+	}
 	return c.restoreDirectory(ctx, held, lost, 0)
 }
 

@@ -68,6 +68,7 @@ func (f *File) flush(ctx context.Context, caller Caller, options *FlushOptions) 
 	s.endLostClaims(func(lost *lostClaim) bool {
 		return lost.file == f && lost.isLock && lost.owner == caller.LockOwner
 	})
+	h.confirmPageRead()
 	h.recordInheritedRead(caller.Actor)
 	if h.hasChanges() {
 		file.notifyWriters(h) // Their next use must wait for the save at the last close, which comes too late for that.

@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/client/reads"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -89,12 +90,11 @@ func (h *openHandle) observeRead(caller Caller, start, end uint64, purpose readP
 	}
 	reader, base := h.getActor(caller), &h.Base().Stat
 	showsBase := h.ShowsBase(start, end)
-	h.RecordRead(start, end)
+	read := handle.Read{Start: start, End: end, IsCached: purpose == readForCache}
+	h.RecordRead(read)
 	h.noteSuspectRead(caller, start, end)
 	for _, writer := range h.listDependentWriters(reader) {
-		if purpose == readByCall || !h.IsWritable() {
-			writer.changeContent(func() bool { return writer.RecordReadElsewhere(h.Base(), start, end) })
-		}
+		writer.changeContent(func() bool { return writer.RecordReadElsewhere(h.Base(), read) })
 	}
 	current := protocol.FileRevision{Inode: base.Inode, Revision: base.Revision}
 	isAtEnd := purpose == readByCall && end >= base.Size
@@ -105,8 +105,22 @@ func (h *openHandle) observeRead(caller Caller, start, end uint64, purpose readP
 	seen.isCertain, seen.isAtEnd = purpose == readByCall || !h.IsWritable(), isAtEnd
 	if seen.isCertain {
 		h.reading.recorded, h.reading.reader, h.reading.awaitsRead = current, reader, false
+		h.reading.pageRead = nil
+	} else if !h.reading.hasHadStores {
+		h.reading.pageRead = new(*seen)
 	}
 	return seen
+}
+
+// confirmPageRead precedes a save or a close of h. Pages that no store has followed were filled for a read. It can
+// release the mutex.
+func (h *openHandle) confirmPageRead() {
+	seen := h.reading.pageRead
+	h.reading.pageRead = nil
+	if seen != nil && !h.reading.hasHadStores {
+		seen.isCertain = true
+		h.session.recordRead(seen)
+	}
 }
 
 // listDependentWriters returns the handles of reader whose saves can depend on what it reads through h.

@@ -47,6 +47,7 @@ func (f *File) WriteBack(pages, previous []byte, offset uint64) error {
 	changed := stores.listChangedRuns()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	h.reading.hasHadStores = true
 	if len(h.listWrittenRuns(changed, &stores)) == 0 {
 		return h.Failure()
 	}

@@ -23,6 +23,9 @@ type readState struct {
 	// pageUser has last begun to use the handle by ReadPages, under a lock on pageLockFile.
 	pageUser     Caller
 	pageLockFile model.InodeID
+	// pageRead is the last ReadPages of a writable handle, or nil. It counts as a read unless hasHadStores is set.
+	pageRead     *observedRead
+	hasHadStores bool
 	// awaitsRead means that the open has not counted as a read, which would end the protection of an object write.
 	awaitsRead bool
 	// hasLostSnapshot means that an implicit save had to advance the handle to content that could mix with its reads.

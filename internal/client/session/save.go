@@ -289,6 +289,7 @@ func (h *openHandle) newSaveRequest(options *saveOptions, needsBase bool) *proto
 	}
 	request := h.NewSaveRequest(file.Ref, h.isUnderLock(), needsBase)
 	request.User, request.ClearsPrivileges = h.user, h.writing.unprivilegedWriter != 0
+	lastRead.IsUnproven = request.LastRead.IsUnproven && options.mode == publishMode
 	request.LastRead, request.GuardFiles = lastRead, guardFiles
 	request.RecordLockFiles, request.OmitsEqualStores = h.listRecordLockFiles(), len(h.writing.storedPages) > 0
 	if base := &h.Base().Stat; base.Revision == base.ImportRevision && base.Revision > 0 {
@@ -310,6 +311,7 @@ func (h *openHandle) newSaveRequest(options *saveOptions, needsBase bool) *proto
 }
 
 func (h *openHandle) getLastRead() protocol.LastRead {
+	h.confirmPageRead()
 	location := h.getTarget().Location
 	if location != h.inode.newestLocation {
 		return h.session.getLastRead(h.opener, location, nil)

@@ -123,8 +123,8 @@ func (a *submission) removeCause(ctx context.Context, request *protocol.SaveRequ
 			_, err = s.fetchFile(ctx, h.inode, protocol.GetFileRequest{})
 		}
 	case status.Is(cause, status.Stale) && a.copyDirectory != s.remote.Root().Inode && ctx.Err() == nil:
-		held := h.lease.GetActive()
-		s.runUnlocked(func() { a.copyDirectory, err = s.remote.RestoreDirectory(ctx, held, directory) })
+		held, opened := h.lease.GetActive(), h.openLocation.Directory
+		s.runUnlocked(func() { a.copyDirectory, err = s.remote.RestoreDirectory(ctx, held, directory, opened) })
 		a.restoreCount++
 		if !remote.IsOutcomeUnknown(err) && (err != nil || a.restoreCount > maxRestoreCount) {
 			a.copyDirectory, err = s.remote.Root().Inode, nil

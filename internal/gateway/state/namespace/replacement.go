@@ -103,6 +103,8 @@ func judgeReplacement(txn *statemachine.Txn, r *replacement, v victim) verdict {
 	}
 	if v.role == roleRevision {
 		switch {
+		case r.read.IsUnproven:
+			return verdictRetainedCopy
 		case !v.entry.hasUnexportedBytes(), r.knowsRevision(v.entry):
 		case r.action == actionEmpty:
 			return verdictRetainedCopy
