@@ -182,6 +182,8 @@ func (l *Leader) publishEvents(events []any) {
 		switch typed := event.(type) {
 		case statemachine.MessageQueued:
 			l.mailbox.enqueue(typed)
+		case statemachine.DirtySetChanged:
+			l.mailbox.requestDrain()
 		case statemachine.SuspensionChanged:
 			l.node.replaceLeader(l.Shard, startLeader(l.node, l.Shard, l.Term))
 		default:

@@ -4,7 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -30,6 +32,8 @@ type mailbox struct {
 	leader *Leader
 	// needsFlush is signalled when an outbox has lazy or delivered messages.
 	needsFlush chan struct{}
+	// needsDrain is set when the dirty sets of the shard can have ids.
+	needsDrain atomic.Bool
 
 	mutex    sync.Mutex
 	outboxes map[statemachine.ShardID]*outbox
@@ -56,6 +60,9 @@ func (m *mailbox) run(ctx context.Context) {
 	var hasSkipped bool
 	readMailboxes := func(view *statemachine.View) {
 		positions, hasSkipped = statemachine.ListOutboxes(view), statemachine.HasSkippedMessages(view)
+		if statemachine.HasDirtyIDs(view) {
+			m.requestDrain()
+		}
 	}
 	for m.leader.ReadLocal(readMailboxes) != nil {
 		if clock.Sleep(ctx, deliveryRetryDelay) != nil {
@@ -82,7 +89,27 @@ func (m *mailbox) run(ctx context.Context) {
 		if clock.Sleep(ctx, flushInterval-(clock.Now()+flushPhase)%flushInterval) != nil {
 			return
 		}
+		m.drainDirtySets(ctx)
 		m.flushOutboxes()
+	}
+}
+
+// requestDrain does not block.
+func (m *mailbox) requestDrain() {
+	m.needsDrain.Store(true)
+	m.requestFlush()
+}
+
+// drainDirtySets queues the messages for the ids that were added before the call. Later ids, and those of a failed
+// command, wait for the next flush.
+func (m *mailbox) drainDirtySets(ctx context.Context) {
+	for hasIDs := m.needsDrain.Swap(false); hasIDs; {
+		result, err := m.leader.submitCommand(statemachine.DrainDirtySets.ID, &wire.Empty{}).Wait(ctx)
+		if err != nil {
+			m.requestDrain()
+			return
+		}
+		hasIDs = slices.Contains(result.(*applyResult).txn.Events, any(statemachine.DirtySetChanged{}))
 	}
 }
 

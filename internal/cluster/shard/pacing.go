@@ -17,7 +17,11 @@ const (
 )
 
 func isUrgentOperation(id statemachine.OperationID) bool {
-	return id != statemachine.TrimOutboxes.ID && id != statemachine.DeliverBatch.ID && (id < firstPacedOperation || id > lastPacedOperation)
+	switch id {
+	case statemachine.TrimOutboxes.ID, statemachine.DeliverBatch.ID, statemachine.DrainDirtySets.ID:
+		return false
+	}
+	return id < firstPacedOperation || id > lastPacedOperation
 }
 
 // submitCommand paces every command that no file operation waits for.

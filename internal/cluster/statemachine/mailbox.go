@@ -111,6 +111,7 @@ func registerMailbox(registry *Registry) {
 	DeliverBatch.Handle(registry, applyDeliveries)
 	TrimOutboxes.Handle(registry, trimOutboxes)
 	RetrySkipped.Handle(registry, retrySkipped)
+	DrainDirtySets.Handle(registry, registry.drainDirtySets)
 }
 
 // compactPayload encodes a large message again. Cluster version 2 has stored messages that no command can carry in their encoding.

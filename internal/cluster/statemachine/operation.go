@@ -97,11 +97,14 @@ func (h *Handler) CheckCommand(request wire.Message, shardCount int) error {
 }
 
 // Registry maps operation ids to handlers. It is filled at start and immutable afterwards.
-type Registry struct{ handlers map[OperationID]*Handler }
+type Registry struct {
+	handlers map[OperationID]*Handler
+	drainers map[DirtySet]func(*Txn, []uint64)
+}
 
 // NewRegistry returns a registry that holds the mailbox operations.
 func NewRegistry() *Registry {
-	registry := &Registry{handlers: map[OperationID]*Handler{}}
+	registry := &Registry{handlers: map[OperationID]*Handler{}, drainers: map[DirtySet]func(*Txn, []uint64){}}
 	registerMailbox(registry)
 	return registry
 }

@@ -101,10 +101,18 @@ func (s *Simulator) DeliverNext(link Link) {
 	s.Update(link.Source, func(txn *Txn) { _, _ = trimOutbox(txn, &OutboxPosition{link.Target, sequence}) })
 }
 
-// DeliverAll delivers messages until none remains.
+// DeliverAll drains dirty sets and delivers messages until neither remains.
 func (s *Simulator) DeliverAll() {
-	for links := s.ListLinks(); len(links) > 0; links = s.ListLinks() {
-		for _, link := range links {
+	for hasWork := true; hasWork; {
+		hasWork = false
+		for shard, state := range s.States {
+			if HasDirtyIDs(state) {
+				hasWork = true
+				_, _ = DrainDirtySets.Call(context.Background(), s, ShardID(shard), &wire.Empty{})
+			}
+		}
+		for _, link := range s.ListLinks() {
+			hasWork = true
 			s.DeliverNext(link)
 		}
 	}

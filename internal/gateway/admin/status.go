@@ -113,7 +113,9 @@ func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty
 		checks, err := namespace.ListEmptyChecks.Call(ctx, leader, leader.Shard, &namespace.DirectoryPage{Limit: 1})
 		isSettled := false
 		if err == nil && len(checks.Directories) == 0 {
-			_ = leader.ReadLocal(func(view *statemachine.View) { isSettled = len(statemachine.ListOutboxes(view)) == 0 })
+			_ = leader.ReadLocal(func(view *statemachine.View) {
+				isSettled = len(statemachine.ListOutboxes(view)) == 0 && !statemachine.HasDirtyIDs(view)
+			})
 		}
 		report.HasTransitions = report.HasTransitions || !isSettled
 		if leases, err := namespace.ListLeases.Call(ctx, leader, leader.Shard, &wire.Empty{}); err == nil {

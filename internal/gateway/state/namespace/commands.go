@@ -10,7 +10,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Origin CreateCommand SaveCommand SetAttributesCommand RemoveCommand RenameCommand LockCommand Result
 //msgp:vartuple RootSettings Reclamation FileQuery DirectoryQuery LeaseList LockInfo LockList ConflictInfo ConflictList
-//msgp:vartuple FenceOutcome Touch Removal PendingRename RenameDecision RenameQueue
+//msgp:vartuple FenceOutcome Touch Touches Removal PendingRename RenameDecision RenameQueue
 //msgp:replace status.Code with:uint8
 
 // Origin is what the gateway adds to a host's request. Its zero value has no restrictions.
@@ -188,9 +188,12 @@ type Touch struct {
 	Directory   model.FileRef
 	Time        int64
 	SuffixBound int
-	// NeedsConfirmation says that the home sends no later time before it has an answer.
+	// NeedsConfirmation says that the home sends no later time before it has an answer. See touch_replay.go.
 	NeedsConfirmation bool
 }
+
+// Touches carries the times of directories whose entries are on one shard. It raises no SuffixBound.
+type Touches struct{ Touches []Touch }
 
 // Removal asks a directory's home to delete it if it is empty, and carries the answer back.
 type Removal struct {

@@ -2054,3 +2054,70 @@ func (z *Touch) Msgsize() (s int) {
 	s = 1 + z.Directory.Msgsize() + msgp.Int64Size + msgp.IntSize + msgp.BoolSize
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Touches) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Touches)))
+	for za0001 := range z.Touches {
+		o, err = z.Touches[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Touches", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Touches) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Touches")
+			return
+		}
+		if cap(z.Touches) >= int(zb0002) {
+			z.Touches = (z.Touches)[:zb0002]
+		} else {
+			z.Touches = make([]Touch, zb0002)
+		}
+		for za0001 := range z.Touches {
+			bts, err = z.Touches[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Touches", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Touches) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Touches {
+		s += z.Touches[za0001].Msgsize()
+	}
+	return
+}

@@ -101,12 +101,13 @@ var (
 	fenceConfirmed  = statemachine.NewMessage[FenceOutcome](442, "namespace.fence_confirmed")
 	leaseRetired    = statemachine.NewMessage[FenceOutcome](443, "namespace.lease_released")
 
-	directoryCreated  = statemachine.NewMessage[Directory](450, "namespace.directory_created")
-	directoryTouched  = statemachine.NewMessage[Touch](451, "namespace.directory_touched")
-	touchConfirmed    = statemachine.NewMessage[Touch](480, "namespace.touch_confirmed")
-	touchesSuperseded = statemachine.NewMessage[Touch](481, "namespace.touches_superseded")
-	removalRequested  = statemachine.NewMessage[Removal](452, "namespace.removal_requested")
-	removalDecided    = statemachine.NewMessage[Removal](453, "namespace.removal_decided")
+	directoryCreated   = statemachine.NewMessage[Directory](450, "namespace.directory_created")
+	directoryTouched   = statemachine.NewMessage[Touch](451, "namespace.directory_touched")
+	directoriesTouched = statemachine.NewMessage[Touches](1121, "namespace.directories_touched")
+	touchConfirmed     = statemachine.NewMessage[Touch](480, "namespace.touch_confirmed")
+	touchesSuperseded  = statemachine.NewMessage[Touch](481, "namespace.touches_superseded")
+	removalRequested   = statemachine.NewMessage[Removal](452, "namespace.removal_requested")
+	removalDecided     = statemachine.NewMessage[Removal](453, "namespace.removal_decided")
 
 	renameQueued      = statemachine.NewMessage[PendingRename](460, "namespace.move_queued")
 	ancestorChecked   = statemachine.NewMessage[PendingRename](461, "namespace.ancestor_checked")
@@ -169,6 +170,8 @@ func Register(registry *statemachine.Registry) {
 
 	directoryCreated.Handle(registry, installDirectory)
 	directoryTouched.Handle(registry, applyTouch)
+	directoriesTouched.Handle(registry, applyTouchTimes)
+	touchedDirectories.Handle(registry, sendTouchTimes)
 	touchConfirmed.Handle(registry, confirmTouch)
 	touchesSuperseded.Handle(registry, raiseTouchTime)
 	removalRequested.Handle(registry, decideRemoval)

@@ -2,39 +2,69 @@ package namespace
 
 import (
 	"cmp"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
 
-// A directory's times are in its entry, on its parent's shard, so its home sends them in a lazy
-// Touch. A busy directory has one Touch in transit, and sends its newest time once that is confirmed.
+// A directory's times are in its entry, on its parent's shard. Its home stores the time of each change of
+// the entries, and sends the newest times of all changed directories with each flush of lazy messages.
 
 const (
 	// suffixBoundStep rounds Directory.SuffixBound up, so that it rarely changes.
 	suffixBoundStep = 32
-	// busyInterval is the time between two changes below which a directory counts as busy.
-	busyInterval = time.Second
+	// touchedDirectories has those whose TouchTime has not been sent.
+	touchedDirectories statemachine.DirtySet = 1
 )
 
 // TouchDirectory records that entry was added to directory or removed from it.
 func TouchDirectory(txn *statemachine.Txn, directory *Directory, entry *Entry) {
-	// The logs of other shards refer to messages by number, and version 1 sent one Touch per second.
-	if second := int64(time.Second); txn.ClusterVersion == 1 {
-		if txn.Time/second == directory.TouchTime/second {
-			recordDescendant(txn, directory, measureSuffix(directory, entry))
-			return
-		}
-		directory.TouchTime = 0
+	if txn.ClusterVersion < 4 {
+		replayTouch(txn, directory, entry)
+		return
 	}
-	isBusy, wasWaiting := time.Duration(txn.Time-directory.TouchTime) < busyInterval, directory.AwaitsConfirmation
-	directory.TouchTime, directory.AwaitsConfirmation = max(txn.Time, directory.TouchTime+1), isBusy || wasWaiting
-	directory.Sync.HasHadEntry = true
-	if directory.raiseSuffixBound(measureSuffix(directory, entry)) || !wasWaiting {
-		sendTouch(txn, directory, isBusy && !wasWaiting)
+	directory.TouchTime, directory.Sync.HasHadEntry = max(txn.Time, directory.TouchTime+1), true
+	isRaised := directory.raiseSuffixBound(measureSuffix(directory, entry))
+	if isRaised || directory.Location.Directory.Home() == txn.Shard {
+		sendTouch(txn, directory, false)
+	} else {
+		touchedDirectories.Add(txn, uint64(directory.ID))
 	}
 	PutDirectory(txn, directory)
+}
+
+func sendTouchTimes(txn *statemachine.Txn, ids []uint64) {
+	touches := make([]Touch, 0, len(ids))
+	for _, id := range ids {
+		directory, err := LoadDirectory(txn, model.InodeID(id))
+		if err == nil { // Otherwise it has been removed.
+			touches = append(touches, Touch{Directory: directory.GetRef(), Time: directory.TouchTime})
+		}
+	}
+	keytable.GroupByShard(touches,
+		func(touch *Touch) statemachine.ShardID { return touch.Directory.Location.Directory.Home() },
+		func(shard statemachine.ShardID, group []Touch) {
+			directoriesTouched.SendLazily(txn, shard, &Touches{group})
+		})
+}
+
+// applyTouchTimes skips a directory that has been renamed, whose home then sends a Touch to the new location.
+func applyTouchTimes(txn *statemachine.Txn, batch *Touches) {
+	for index := range batch.Touches {
+		touch := &batch.Touches[index]
+		entry := LoadReferencedEntry(txn, touch.Directory)
+		if entry != nil {
+			storeTouchTime(txn, entry, touch.Time)
+		}
+	}
+}
+
+func storeTouchTime(txn *statemachine.Txn, entry *Entry, touchTime int64) {
+	if entry.ApplyTouchTime(touchTime) {
+		PutEntry(txn, entry)
+		txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode, ModifyTime: entry.Stat.ChangeTime})
+	}
 }
 
 // measureSuffix returns the least SuffixBound that directory needs for a new entry.
@@ -83,10 +113,7 @@ func applyTouch(txn *statemachine.Txn, touch *Touch) {
 	if entry == nil {
 		return
 	}
-	if entry.ApplyTouchTime(touch.Time) {
-		PutEntry(txn, entry)
-		txn.Emit(DirectoryChanged{Inode: entry.Stat.Inode, ModifyTime: entry.Stat.ChangeTime})
-	}
+	storeTouchTime(txn, entry, touch.Time)
 	if entry.Stat.Inode != model.RootDirectory {
 		parent := LoadParent(txn, entry)
 		recordDescendant(txn, parent, measureSuffix(parent, entry)-suffixBoundStep+touch.SuffixBound)
@@ -101,17 +128,6 @@ func (e *Entry) ApplyTouchTime(touchTime int64) bool {
 	modifyTime := max(touchTime, e.Stat.ChangeTime+1)
 	e.TouchTime, e.Stat.Attributes.ModifyTime, e.Stat.ChangeTime = touchTime, modifyTime, modifyTime
 	return true
-}
-
-func confirmTouch(txn *statemachine.Txn, touch *Touch) {
-	directory, err := LoadDirectory(txn, touch.Directory.Inode)
-	if err != nil {
-		return
-	}
-	if directory.AwaitsConfirmation = directory.TouchTime > touch.Time; directory.AwaitsConfirmation {
-		sendTouch(txn, directory, true)
-	}
-	PutDirectory(txn, directory)
 }
 
 // supersedeTouches keeps the earlier changes of a directory from undoing a utimes call on entry.
