@@ -78,6 +78,25 @@ require_equal(read_locked(writer), b"` + variant.writable + `")`)
 	}
 }
 
+func TestInheritedLockGuardsAnEditAmongOtherDaemonsOfASubreaper(t *testing.T) {
+	useSharedCluster(t).runPython(guardedTable + `
+import ctypes
+PR_SET_CHILD_SUBREAPER = 36
+assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+def start_daemon(lock, command):
+    script = f"exec 9>> {lock} 8<&0; flock 9; (read <&8; {command}) &"
+    opener = subprocess.Popen(["bash", "-c", script], cwd=remote, stdin=subprocess.PIPE)
+    require_equal(opener.wait(), 0)
+    return opener.stdin
+
+reader = os.open(local + "table", os.O_RDONLY)
+require_equal(read_locked(reader), b"old.")
+bystanders = [start_daemon(f"lock{number}", "true") for number in range(16)]
+for content in ("one.", "two."):
+    start_daemon("index", f"printf {content} | dd of=table conv=notrunc status=none").close()
+    require_equal(read_locked(reader), content.encode())`)
+}
+
 func TestLockOnAnotherFileAdvancesAReadOnlyMapping(t *testing.T) {
 	useSharedCluster(t).runPython(guardedTable + `
 mapping = mmap.mmap(os.open(local + "table", os.O_RDONLY), 0, prot=mmap.PROT_READ)

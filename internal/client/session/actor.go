@@ -169,21 +169,20 @@ func (s *Session) listGuardFiles(h *openHandle) (files []model.InodeID) {
 }
 
 // listOrphanedLockFiles returns the files other than except whose exclusive lock has outlasted the descriptor of its
-// opener, and that id can have inherited. Its ancestors may no longer show that. It can release the mutex.
+// opener, and that id has inherited. Its ancestors may no longer show that. It can release the mutex.
 func (s *Session) listOrphanedLockFiles(id ActorID, except *inode) (files []model.InodeID) {
-	claimByFile := map[model.InodeID]Claim{}
+	var claims []Claim
+	fileByClaimID := map[uint64]model.InodeID{}
 	for held := range s.orphanedHolders {
-		if len(claimByFile) == model.MaxGuardCount {
-			break
-		}
-		if held.inode != except && held.isExclusive() && !held.isClosed {
-			claimByFile[held.inode.Ref.Inode] = held.claim
+		if held.inode != except && held.isExclusive() && !held.isClosed && held.claim.Opener != id {
+			claims, fileByClaimID[held.claim.ID] = append(claims, held.claim), held.inode.Ref.Inode
 		}
 	}
-	for file, claim := range claimByFile {
-		if s.ask(func() bool { return s.frontEnd.MayActFor(id, claim) }, false) {
-			files = append(files, file)
-		}
+	if len(claims) > 0 {
+		s.runUnlocked(func() { claims = s.frontEnd.SelectInheritedClaims(id, claims) })
+	}
+	for _, claim := range claims {
+		files = append(files, fileByClaimID[claim.ID])
 	}
 	return files
 }

@@ -3,6 +3,7 @@ package session
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,10 @@ func (f *fakeFrontEnd) IsKilled(caller Caller) bool {
 
 func (*fakeFrontEnd) MayActFor(id ActorID, claim Claim) bool {
 	return id == claim.Opener || (id == child.Actor || id == orphan.Actor) && claim.Opener == parent.Actor
+}
+
+func (f *fakeFrontEnd) SelectInheritedClaims(id ActorID, claims []Claim) []Claim {
+	return slices.DeleteFunc(claims, func(claim Claim) bool { return !f.MayActFor(id, claim) })
 }
 
 func (*fakeFrontEnd) HasDescriptor(id ActorID, _ Claim) bool { return id == child.Actor }

@@ -50,9 +50,11 @@ type FrontEnd interface {
 	// IsKilled reports whether the caller's actor is ending without having finished its work. Task is set if that
 	// task is closing the file. It is asked before a save that would replace bytes, unless the writer wants that save.
 	IsKilled(caller Caller) bool
-	// MayActFor reports whether actor can be the holder of claim or a descendant. It is asked only while claim is
-	// lost, or has outlasted the descriptor of its opener.
+	// MayActFor reports whether actor can be the holder of claim or a descendant. It is asked only while claim is lost.
 	MayActFor(actor ActorID, claim Claim) bool
+	// SelectInheritedClaims returns those of claims whose handle actor or an ancestor has inherited. It is asked only
+	// about locks that have outlasted the descriptor of their opener.
+	SelectInheritedClaims(actor ActorID, claims []Claim) []Claim
 	// HasDescriptor reports whether actor has the file of claim open. It is asked only after a timeout.
 	HasDescriptor(actor ActorID, claim Claim) bool
 	// HasEnded reports whether the Session can forget what actor has read.

@@ -51,6 +51,32 @@ func (f Family) HasMember(t Thread) bool {
 	})
 }
 
+// NewInheritanceCheck returns a function that reports whether t or an ancestor can have inherited the descriptor of a
+// family, and still has it. No family may have an OpenTime before minOpenTime. It reads the descriptors once.
+func (t Thread) NewInheritanceCheck(minOpenTime time.Duration) func(Family) bool {
+	startTimeByInode := map[uint64]time.Duration{}
+	isIncomplete := inspectWithTimeout(func() bool {
+		for _, process := range t.ListAncestry() {
+			startTime, isInspected := process.GetStartTime()+clockTick, false
+			if startTime < minOpenTime {
+				break
+			}
+			live := process.findLiveThread()
+			for found := range live.readDescriptors() {
+				startTimeByInode[found.inode], isInspected = max(startTimeByInode[found.inode], startTime), true
+			}
+			if !isInspected && live.hasMemory() {
+				return true
+			}
+		}
+		return false
+	})
+	return func(f Family) bool {
+		mayHaveDescriptor := isIncomplete || max(startTimeByInode[f.Inode], startTimeByInode[unknownInode]) >= f.OpenTime
+		return mayHaveDescriptor && f.HasMember(t)
+	}
+}
+
 // lineage is a process and its current ancestors, and those of them that may have had another parent.
 type lineage struct{ ancestry, orphans []Thread }
 
@@ -61,12 +87,18 @@ func (f Family) traceLineage(t Thread) lineage {
 	if !f.Opener.mayHaveForked() && (f.Locker == 0 || f.Locker == f.Opener) {
 		holders = nil
 	}
+	hasOpenerEnded := !f.Opener.findLiveThread().hasMemory()
 	for index := 1; index < len(traced.ancestry); index++ {
 		child, parent := traced.ancestry[index-1], traced.ancestry[index]
 		stat := child.readStat()
+		if stat.getStartTime()+clockTick < f.OpenTime {
+			break
+		}
 		// Any ancestor of the opener can be a subreaper, which /proc does not show.
 		isInJob := stat.getNumber(groupField) == holderGroup && slices.Index(holders, parent) > 0
-		if stat.getStartTime()+clockTick >= f.OpenTime && (isInJob || child.hasForeignSession(stat, parent)) {
+		// The job and the ancestors of an opener that has ended are unknown, so only the descriptor shows its orphans.
+		if isInJob || child.hasForeignSession(stat, parent) ||
+			hasOpenerEnded && child.mayHaveDescriptor(f.Inode, f.Device) {
 			traced.orphans = append(traced.orphans, child)
 		}
 	}

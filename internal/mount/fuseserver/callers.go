@@ -1,7 +1,9 @@
 package fuseserver
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,6 +80,13 @@ func (*Processes) IsKilled(writer session.Caller) bool {
 // MayActFor implements session.FrontEnd.
 func (*Processes) MayActFor(actor session.ActorID, claim session.Claim) bool {
 	return newFamily(claim).HasMember(caller.Thread(actor))
+}
+
+// SelectInheritedClaims implements session.FrontEnd.
+func (*Processes) SelectInheritedClaims(actor session.ActorID, claims []session.Claim) []session.Claim {
+	oldest := slices.MinFunc(claims, func(a, b session.Claim) int { return cmp.Compare(a.OpenTime, b.OpenTime) })
+	mayHaveInherited := caller.Thread(actor).NewInheritanceCheck(oldest.OpenTime)
+	return slices.DeleteFunc(claims, func(claim session.Claim) bool { return !mayHaveInherited(newFamily(claim)) })
 }
 
 // HasDescriptor implements session.FrontEnd.

@@ -160,5 +160,9 @@ func (singleProgram) ListAncestors(session.ActorID) []session.ActorID   { return
 func (singleProgram) IsKilled(session.Caller) bool                      { return false }
 func (singleProgram) MayActFor(session.ActorID, session.Claim) bool     { return true }
 func (singleProgram) HasDescriptor(session.ActorID, session.Claim) bool { return false }
-func (singleProgram) HasEnded(session.ActorID) bool                     { return false }
-func (singleProgram) PrecedesSession(session.ActorID) bool              { return false }
+
+func (singleProgram) SelectInheritedClaims(session.ActorID, []session.Claim) []session.Claim {
+	return nil
+}
+func (singleProgram) HasEnded(session.ActorID) bool        { return false }
+func (singleProgram) PrecedesSession(session.ActorID) bool { return false }

@@ -1,0 +1,20 @@
+# A daemon's edit did not count as guarded by the lock that it had inherited
+
+**Symptom.** `TestLockOnAnotherFileAdvancesAHandleThatHasRead/daemon_that_has_inherited_it` failed once in CI: a reader
+that locked `index` kept the old `table`. The save did not name `index` among its lock files.
+
+**Wrong guess.** A race between the reader's two locks and the save. 150 runs alone and 600 with random delays, 4 at a
+time, all passed.
+
+There were two causes, and either gives that failure. The log of the CI run does not tell which it met.
+
+| Cause | Reproduction | Fix |
+|---|---|---|
+| A save looked at 4 arbitrary locks whose opener had closed its descriptor, and counted any orphan of the control group as the heir of each | 24 copies of the test at once: 240 of 300 failed | It looks at all of them, and selects those whose file the writer or an ancestor has open |
+| Once the opener had ended, only a session other than its parent's marked a process as an orphan | The test under a subreaper in its own session: always failed | A process that started after the open and has the file open counts too |
+
+The second fix also fences such a daemon after its lock is lost. Its price: while a lost description outlives its
+opener, a younger process that opens the same lock file cannot be ruled out, and gets `EIO` until that description closes.
+
+Still open: an orphan of a subreaper that has neither the descriptor nor the opener's process group, and leads its own
+session or has the subreaper's. `/proc` does not tell it from a child that the subreaper has started.
