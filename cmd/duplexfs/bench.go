@@ -44,6 +44,7 @@ func addBenchmark(command *cobra.Command, defaultHosts, defaultSeedObjects int, 
 	for _, name := range []string{"dir", "gateways", "stores", "hosts", "store-profile", "round-trip", "seed-objects", "pprof", "gateway-arg", "store-arg", "mount-arg"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
+	command.MarkFlagsMutuallyExclusive("cluster", "product-binary")
 	if command.Args == nil {
 		command.Args = cobra.NoArgs
 	}

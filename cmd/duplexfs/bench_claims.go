@@ -48,6 +48,8 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the schedule (default random)")
 	flags.IntVar(&config.DocumentCount, "documents", defaultClaimsDocuments, "number of documents that the load draws from")
 	flags.IntVar(&config.DocumentSetCount, "document-sets", 1, "divide the documents and the load into this many sets, each with its own popularity ranking")
+	flags.BoolVar(&config.HasUniformKeys, "uniform-keys", false, "draw documents uniformly instead of by Zipf")
+	flags.BoolVar(&config.HasHostAffinity, "host-affinity", false, "keep each host in one claim for about 30 actions")
 	flags.BoolVar(&config.Sparse, "sparse", false, "prepare only the documents that the schedule uses; implied without enough --seed-objects")
 	flags.BoolVar(&config.SkipPreparation, "skip-preparation", false, "do not list the directories first, because an earlier run has")
 	flags.IntVar(&config.GeneratorCount, "generators", 1, "number of processes that share the load, each with its own mounts")

@@ -28,6 +28,8 @@ func (f *devClusterFlags) addFlags(flags *pflag.FlagSet, defaultHosts, defaultSe
 	flags.DurationVar(&f.config.RoundTrip, "round-trip", 0, "delay of each round trip between a mount and a gateway, and between gateways")
 	flags.IntVar(&f.layer.Count, "seed-objects", defaultSeedObjects, "generated documents that the bucket starts with; they use no disk")
 	flags.IntVar(&f.layer.SizeDivisor, "size-divisor", 64, "divides the sizes of generated documents, whose mean is 700 KB")
+	flags.StringVar(&f.config.Binary, "product-binary", "",
+		"run the gateways and mounts from this duplexfs `executable`; the store stays this one's")
 	flags.BoolVar(&f.config.Profiling, "pprof", false, "serve pprof from each mount as from each node, at its debug_address in cluster.json")
 	flags.StringArrayVar(&f.config.GatewayArgs, "gateway-arg", nil, "extra argument for each gateway (repeatable)")
 	flags.StringArrayVar(&f.config.StoreArgs, "store-arg", nil, "extra argument for each store node (repeatable)")
@@ -36,6 +38,7 @@ func (f *devClusterFlags) addFlags(flags *pflag.FlagSet, defaultHosts, defaultSe
 
 func (f *devClusterFlags) buildConfig() devcluster.Config {
 	config := f.config
+	config.RunsOwnStore = true
 	if f.layer.Count != 0 {
 		config.BaseLayer = f.layer
 	}

@@ -22,6 +22,8 @@ type Config struct {
 	Directory string
 	// Binary is the duplexfs executable. The default is the running one.
 	Binary string
+	// RunsOwnStore starts the simulated store from the running executable instead of Binary.
+	RunsOwnStore bool
 
 	// Gateways, Stores and BaseLayer are fixed when Directory is first used. Their zero values
 	// select what Directory has or, in a new one, 3 nodes and an empty bucket.

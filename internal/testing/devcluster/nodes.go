@@ -98,7 +98,15 @@ func (c *Cluster) defineStores() error {
 	if c.Stores, err = c.defineNodes("store", authority, c.state.Stores); err != nil {
 		return err
 	}
+	var binary string
+	if c.Config.RunsOwnStore {
+		binary, err = os.Executable()
+	}
+	if err != nil {
+		return err
+	}
 	for _, store := range c.Stores {
+		store.binary = binary
 		store.environment = []string{control.AccessKeyVariable + "=" + credentials.AccessKey, control.SecretKeyVariable + "=" + credentials.SecretKey}
 		// An older Config.Binary would refuse the flag.
 		store.environment = append(store.environment, "DUPLEXFS_STORE_LOST_EVENT_LOG="+string(c.Info.LostEventLog))

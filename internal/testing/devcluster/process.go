@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -39,6 +40,7 @@ type Process struct {
 	MountPath     string // Mounts only.
 
 	cluster     *Cluster
+	binary      string // If set, it replaces Config.Binary.
 	environment []string
 	current     atomic.Pointer[execution]
 }
@@ -147,7 +149,7 @@ func (p *Process) start(ctx context.Context) error {
 	}
 	defer logFile.Close()
 
-	command := exec.Command(p.cluster.Config.Binary, p.Args...)
+	command := exec.Command(cmp.Or(p.binary, p.cluster.Config.Binary), p.Args...)
 	// The user's own AWS profile, token or endpoint must not reach the cluster's processes, nor the
 	// settings of a real deployment on this machine.
 	inherited := slices.DeleteFunc(os.Environ(), regexp.MustCompile(`^(AWS|DUPLEXFS_(GATEWAY|MOUNT|STORE))_`).MatchString)

@@ -28,13 +28,13 @@ type execution struct {
 
 var executionPool = sync.Pool{New: func() any { return &execution{} }}
 
-// withExecution calls use with an execution on the host that next.random selects.
+// withExecution calls use with an execution of next.
 func (g *generator) withExecution(ctx context.Context, next action, use func(*execution) error) error {
 	e := executionPool.Get().(*execution)
 	defer executionPool.Put(e)
 	*e = execution{generator: g, action: next, ctx: ctx, buffer: e.buffer, queueDelay: g.getElapsed() - next.offset}
 	e.source.Seed(next.random, 0)
-	e.host = g.hosts[e.source.Uint64()%uint64(len(g.hosts))]
+	e.host = g.hosts[next.hostIndex]
 	e.objects = g.clients[next.random%uint64(len(g.clients))]
 	return use(e)
 }
@@ -232,10 +232,14 @@ func (e *execution) replaceDocument() error {
 }
 
 // drawDirectoryIndex returns the intake directory with the given probability, and otherwise a
-// uniformly chosen claim.
+// claim: that of the action's document if it has one, or else a uniformly chosen one.
 func (e *execution) drawDirectoryIndex(intakeShare float64) uint32 {
 	if rand.New(&e.source).Float64() < intakeShare {
 		return 0
+	}
+	if e.rank != noRank {
+		index, _ := slices.BinarySearch(e.directories[1:], e.keys.getDirectory(e.rank))
+		return 1 + uint32(index)
 	}
 	return 1 + uint32(e.source.Uint64()%uint64(len(e.directories)-1))
 }

@@ -31,6 +31,44 @@ func TestScheduleHasPeakRates(t *testing.T) {
 	require.InEpsilon(t, 0.001, counts[raceAction]/(counts[editAction]+counts[createAction]+counts[replaceAction]), 0.4)
 }
 
+func TestVariantsChangeOnlyTheChoiceOfDocuments(t *testing.T) {
+	// measureSchedule returns the shares of stats in the previous claim of their host, and on the most popular document.
+	measureSchedule := func(config *Config) (sameClaimShare, topShare float64) {
+		keys, claims := newKeyspace(config), map[int]string{}
+		var statCount float64
+		for next := range generateSchedule(config) {
+			switch next.kind {
+			case editAction:
+				require.Equal(t, editedClass, next.rank%classCount)
+			case replaceAction:
+				require.Equal(t, replacedClass, next.rank%classCount)
+			case statAction:
+				statCount++
+				if next.rank == 0 {
+					topShare++
+				}
+				if claims[next.hostIndex] == keys.getDirectory(next.rank) {
+					sameClaimShare++
+				}
+				claims[next.hostIndex] = keys.getDirectory(next.rank)
+			}
+		}
+		require.InEpsilon(t, 0.6*peakActionRate*config.Duration.Seconds(), statCount, 0.02)
+		return sameClaimShare / statCount, topShare / statCount
+	}
+	config := newTestConfig()
+	config.Duration, config.DocumentCount = time.Second, 10_003
+	sameClaimShare, topShare := measureSchedule(config)
+	require.Less(t, sameClaimShare, 0.1)
+	require.Greater(t, topShare, 0.1)
+	config.HasUniformKeys = true
+	_, topShare = measureSchedule(config)
+	require.Less(t, topShare, 0.001)
+	config.HasHostAffinity = true
+	sameClaimShare, _ = measureSchedule(config)
+	require.InDelta(t, 0.95, sameClaimShare, 0.02)
+}
+
 func TestRanksMapToDistinctKeysOfBaseLayer(t *testing.T) {
 	config := newTestConfig()
 	for _, count := range []int{10_000, 25_001, 2_000_000_000} {

@@ -46,6 +46,9 @@ type Config struct {
 	// DocumentSetCount divides the documents and the load into sets with independent rankings. 0 stands for 1.
 	DocumentSetCount int
 	SizeDivisor      int
+	// HasUniformKeys draws documents uniformly instead of by Zipf. HasHostAffinity keeps each host in one claim for
+	// about meanActionsPerClaim actions. Both are variants, which show whether a gain depends on the standard workload.
+	HasUniformKeys, HasHostAffinity bool
 	// IntakeShare is the share of new keys that go to the flat intake directory.
 	IntakeShare float64
 

@@ -26,6 +26,8 @@ type keyspace struct {
 	// claimStride spreads the claims evenly over a layer that has more than documentCount documents.
 	claimStride        int
 	multiplier, offset int
+	// inverse is that of multiplier, modulo documentCount.
+	inverse int
 }
 
 func newKeyspace(config *Config) keyspace {
@@ -40,6 +42,7 @@ func newKeyspace(config *Config) keyspace {
 	for keys.multiplier = int(0.6180339887 * float64(count)); !areCoprime(keys.multiplier, count); {
 		keys.multiplier++
 	}
+	keys.inverse = int(new(big.Int).ModInverse(big.NewInt(int64(keys.multiplier)), big.NewInt(int64(count))).Int64())
 	return keys
 }
 
@@ -47,8 +50,17 @@ func areCoprime(first, second int) bool {
 	return new(big.Int).GCD(nil, nil, big.NewInt(int64(first)), big.NewInt(int64(second))).Int64() == 1
 }
 
+// getPosition returns the index of a document in key order.
+func (k keyspace) getPosition(rank int) int { return (rank*k.multiplier + k.offset) % k.documentCount }
+
+// findSiblingRank returns the rank of the document at index in the claim of rank. The last claim can lack it.
+func (k keyspace) findSiblingRank(rank, index int) (sibling int, exists bool) {
+	position := k.getPosition(rank)/simdata.DocumentsPerClaim*simdata.DocumentsPerClaim + index
+	return (position + k.documentCount - k.offset) * k.inverse % k.documentCount, position < k.documentCount
+}
+
 func (k keyspace) getLayerIndex(rank int) int {
-	position := (rank*k.multiplier + k.offset) % k.documentCount
+	position := k.getPosition(rank)
 	document := position % simdata.DocumentsPerClaim
 	return (position-document)*k.claimStride + document
 }

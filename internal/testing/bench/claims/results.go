@@ -29,8 +29,10 @@ type Parameters struct {
 	StoreProfile    string  `json:"store_profile"`
 	Generators      int     `json:"generators"`
 	// A run with any of the following fields is not the standard workload.
-	BypassesFUSE bool   `json:"bypasses_fuse,omitempty"`
-	ActionRates  string `json:"action_rates,omitempty"`
+	BypassesFUSE    bool   `json:"bypasses_fuse,omitempty"`
+	ActionRates     string `json:"action_rates,omitempty"`
+	HasUniformKeys  bool   `json:"uniform_keys,omitempty"`
+	HasHostAffinity bool   `json:"host_affinity,omitempty"`
 }
 
 // Results holds the measurements of one generator, or of several after MergeResults.
@@ -82,7 +84,8 @@ func newResults(config *Config) *Results {
 			Load: config.FileLoad, ObjectLoad: config.ObjectLoad, DurationSeconds: config.Duration.Seconds(), Seed: config.Seed,
 			Documents: config.DocumentCount, DocumentSets: config.getSetCount(),
 			SizeDivisor: config.SizeDivisor, StoreProfile: config.Cluster.StoreProfile, Generators: config.GeneratorCount,
-			BypassesFUSE: config.InProcessHostCount > 0,
+			BypassesFUSE:   config.InProcessHostCount > 0,
+			HasUniformKeys: config.HasUniformKeys, HasHostAffinity: config.HasHostAffinity,
 		},
 		GeneratorIndex: config.GeneratorIndex,
 		MountCount:     config.getHostCount(),

@@ -65,42 +65,61 @@ type action struct {
 	offset time.Duration
 	// rank selects the document by popularity, or is noRank.
 	rank int
-	// random seeds the choice of host, size and directory.
+	// hostIndex selects the host of the file calls.
+	hostIndex int
+	// random seeds the choice of size and directory.
 	random uint64
 }
 
 const noRank = -1
+
+// newIndexSource returns a function that draws from 0 to count-1, by popularity.
+func newIndexSource(config *Config, random *rand.Rand, count int) func() int {
+	if config.HasUniformKeys {
+		return func() int { return random.IntN(count) }
+	}
+	zipf := rand.NewZipf(random, zipfExponent, 1, uint64(count-1))
+	return func() int { return int(zipf.Uint64()) }
+}
 
 // generateSchedule yields the same Poisson arrivals each time that it is iterated.
 func generateSchedule(config *Config) iter.Seq[action] {
 	return func(yield func(action) bool) {
 		random := rand.New(rand.NewPCG(config.Seed, uint64(config.GeneratorIndex)))
 		classSize, setCount := config.DocumentCount/classCount, config.getSetCount()
-		readRanks := rand.NewZipf(random, zipfExponent, 1, uint64(classSize/setCount*classCount-1))
-		writeRanks := rand.NewZipf(random, zipfExponent, 1, uint64(classSize/setCount-1))
+		drawReadIndex := newIndexSource(config, random, classSize/setCount*classCount)
+		drawWriteIndex := newIndexSource(config, random, classSize/setCount)
 		// The sets are interleaved, so that a low rank is popular with any number of sets.
 		drawRank := func(indexInSet, class int) int { return (indexInSet*setCount+random.IntN(setCount))*classCount + class }
+		drawReadRank := func() int {
+			rankInSet := drawReadIndex()
+			return drawRank(rankInSet/classCount, rankInSet%classCount)
+		}
+		affinity := newHostAffinity(config, random, drawReadRank)
 		rates, totalRate := config.getRates(), config.estimateActionCount()/config.Duration.Seconds()
 		raceIndex := config.GeneratorIndex
 		for seconds := random.ExpFloat64() / totalRate; seconds < config.Duration.Seconds(); seconds += random.ExpFloat64() / totalRate {
 			next := action{offset: time.Duration(seconds * float64(time.Second)), rank: noRank, random: random.Uint64()}
+			next.hostIndex = int(next.random >> 32 % uint64(config.getHostCount()))
 			for remainder := random.Float64() * totalRate; next.kind < actionKindCount-1 && remainder >= rates[next.kind]; next.kind++ {
 				remainder -= rates[next.kind]
 			}
 			switch next.kind {
 			case statAction, readAction, listAction, getAction:
-				rankInSet := int(readRanks.Uint64())
-				next.rank = drawRank(rankInSet/classCount, rankInSet%classCount)
+				next.rank = drawReadRank()
 			case editAction:
-				next.rank = drawRank(int(writeRanks.Uint64()), editedClass)
+				next.rank = drawRank(drawWriteIndex(), editedClass)
 			case replaceAction:
-				next.rank = drawRank(int(writeRanks.Uint64()), replacedClass)
+				next.rank = drawRank(drawWriteIndex(), replacedClass)
 			case overwriteAction:
-				next.rank = drawRank(int(writeRanks.Uint64()), overwrittenClass)
+				next.rank = drawRank(drawWriteIndex(), overwrittenClass)
 			case raceAction:
 				// Each race has its own document: a second edit could replace the first before its export.
 				next.rank = (classSize-1-raceIndex%classSize)*classCount + overwrittenClass
 				raceIndex += config.GeneratorCount
+			}
+			if config.HasHostAffinity {
+				next.rank = affinity.selectRank(next)
 			}
 			if !yield(next) {
 				return

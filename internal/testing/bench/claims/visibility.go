@@ -18,6 +18,7 @@ const sampleInterval = 50 * time.Millisecond
 func (e *execution) sampleVisibility(side side, check func(probe *execution) error) bool {
 	g, ctx := e.generator, e.ctx
 	probe := action{offset: g.getElapsed(), random: e.source.Uint64()}
+	probe.hostIndex = int(e.source.Uint64() % uint64(len(g.hosts)))
 	due := g.nextSampleOffsets[side].Load()
 	if int64(probe.offset) < due || !g.nextSampleOffsets[side].CompareAndSwap(due, int64(probe.offset)+int64(sampleInterval)*int64(g.config.GeneratorCount)) {
 		return false
