@@ -16,9 +16,9 @@ import (
 
 const lagTestShardCount = 14
 
-func findPrefixOnShard(shard statemachine.ShardID) string {
+func findPrefixOnShard(stem string, shard statemachine.ShardID) string {
 	for index := 0; ; index++ {
-		prefix := fmt.Sprint("claims", index, "/")
+		prefix := fmt.Sprint(stem, index, "/")
 		if keytable.GetShard(prefix, lagTestShardCount) == shard {
 			return prefix
 		}
@@ -27,17 +27,29 @@ func findPrefixOnShard(shard statemachine.ShardID) string {
 
 // The shards that keep their quorum keep the lag of the whole feed low, so only the lag of each shard shows the outage.
 func TestShardThatRegainsItsQuorumServesNoOutdatedContent(t *testing.T) {
-	const directoryCount, outage = 40, 35 * time.Second
+	const directoryCount, renamedDirectoryCount, outage = 40, 20, 35 * time.Second
 	arguments := append([]string{fmt.Sprint("--shards=", lagTestShardCount), "--replicas=3"}, longLease...)
 	f := startPrivateCluster(t, devcluster.Config{Gateways: 7, Stores: 1, Hosts: 1, GatewayArgs: arguments})
 	// The parent's shard decides whether the imports of the other shards wait too, so both cases are present.
-	parents := []string{findPrefixOnShard(3), findPrefixOnShard(6)}
+	parents := []string{findPrefixOnShard("claims", 3), findPrefixOnShard("claims", 6)}
 	f.directory, f.bucket = "", s3client.New(&f.cluster.Info, "")
 	f.hosts[0] = f.startProcess(0)
 	readers := map[string]*process{}
 	for index := range directoryCount {
 		key := fmt.Sprint(parents[index%2], index, "/scan")
 		f.importObject(key, "old")
+		readers[key] = f.startProcess(0)
+		readers[key].requireContent(key, "old")
+	}
+	// The directory keeps its home on shard 3, although its prefix is then on shard 1.
+	source, target := findPrefixOnShard("incoming", 3), findPrefixOnShard("archive", 1)
+	for index := range renamedDirectoryCount {
+		f.importObject(fmt.Sprint(source, index, "/scan"), "old")
+	}
+	f.hosts[0].runScript(fmt.Sprintf("mv %s %s", source, target))
+	for index := range renamedDirectoryCount {
+		key := fmt.Sprint(target, index, "/scan")
+		f.waitForObject(key, "old")
 		readers[key] = f.startProcess(0)
 		readers[key].requireContent(key, "old")
 	}

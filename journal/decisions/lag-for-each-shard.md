@@ -27,4 +27,7 @@ because its check needs the shards of its subdirectories. So a continuing outage
 
 If the sender of canaries is a new process that has never received the table, it counts each shard from its own start. The age of the first events then applies, as after any restart of all gateways.
 
-A directory that was renamed is not on the shard of its prefix. If its own shard is down, the directories below it are stale only from the report that ends the outage, up to 2 s after it.
+## Renamed directories
+
+A directory that was renamed is not on the shard of its prefix. While only the shards of prefixes counted, the directories below it were stale only from the report that ends
+the outage, up to 2 s after it. No record of a directory shows that an ancestor was renamed, so while any shard is stale the gateway resolves the path, and counts each home too.

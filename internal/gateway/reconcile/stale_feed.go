@@ -1,7 +1,8 @@
 package reconcile
 
 import (
-	"strings"
+	"context"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -9,8 +10,11 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
+// pathTimeout bounds the wait for a shard that is unavailable and not yet stale.
+const pathTimeout = time.Second
+
 // isFeedStaleFor reports whether the events of the keys in directory can be too late for a read without a check.
-// The directory 0 stands for all.
+// The directory 0 stands for all. For another it can block while some shard is stale.
 func (s *Service) isFeedStaleFor(directory model.InodeID) bool {
 	if s.health.Feed.IsStale() {
 		return true
@@ -28,11 +32,27 @@ func (s *Service) isFeedStaleFor(directory model.InodeID) bool {
 	if record == nil {
 		return true
 	}
-	// An import needs the shard of the key's prefix, which after a rename is not the home, and those above it.
-	for prefix := record.Prefix; ; prefix, _ = keymap.SplitKey(strings.TrimSuffix(prefix, "/")) {
-		isStale := s.health.Shards.IsStale(model.GetPrefixShard(prefix, s.node.ShardCount()))
-		if isStale || prefix == "" {
-			return isStale
+	return s.isPathStale(directory, record.Prefix)
+}
+
+// isPathStale reports whether an import below prefix can need a stale shard. It needs the shard of each prefix on the
+// path, and the home of each directory, which differ after a rename. A path that does not lead to directory is stale.
+func (s *Service) isPathStale(directory model.InodeID, prefix string) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), pathTimeout)
+	defer cancel()
+	names, current := keymap.EncodePrefix(prefix), model.RootDirectory
+	for depth := 0; ; depth++ {
+		keyShard := model.GetPrefixShard(keymap.DecodePrefix(names[:depth]), s.node.ShardCount())
+		if s.health.Shards.IsStale(keyShard) || s.health.Shards.IsStale(current.Home()) {
+			return true
 		}
+		if depth == len(names) {
+			return current != directory
+		}
+		stat, err := s.engine.LookupName(ctx, model.Location{Directory: current, Name: names[depth]})
+		if err != nil || stat.Kind != model.KindDirectory {
+			return true
+		}
+		current = stat.Inode
 	}
 }
