@@ -10,7 +10,6 @@ package dirlease
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -24,35 +23,50 @@ const (
 	Duration = time.Second
 	// trustedDuration leaves a margin for clock drift.
 	trustedDuration = Duration * 9 / 10
-	// maxUnusedRoundCount is how many calls of BeginRenewals include a shard after its last use.
+	// minRenewalInterval is the least time between two renewals of one lease.
+	minRenewalInterval = Duration / 4
+	// maxUnusedRoundCount is the number of calls of EndRound after which an unused lease is no longer renewed.
 	maxUnusedRoundCount = 64
 	// Beyond maxRenewalCount shards, BeginRenewals includes only those of parent directories, so that a
 	// round does not grow with the cluster. The lookup of a path's last directory adds no round trip.
 	maxRenewalCount = 48
+	// evictionSampleCount is the number of random directories, of which the least recently used is evicted.
+	evictionSampleCount = 8
 )
 
 // Cache is the holder's side. It is safe for concurrent use.
 type Cache struct {
-	capacity  int
-	onDropped func(model.Location, model.InodeID)
+	capacity int
 
-	mutex      sync.RWMutex
-	shards     map[statemachine.ShardID]*shardCache
-	entryCount int
-	// childCounts has the number of cached entries of each directory that has any.
-	childCounts map[model.InodeID]int
-	// round counts the calls of BeginRenewals.
+	mutex  sync.Mutex
+	shards map[statemachine.ShardID]*shardLease
+	// Invariant: both maps have the same values.
+	byInode    map[model.InodeID]*cachedDirectory
+	byLocation map[model.Location]*cachedDirectory
+	// round counts the calls of EndRound.
 	round uint64
 }
 
-type shardCache struct {
+// shardLease is the lease on one shard. Its times are on clock.Now.
+type shardLease struct {
 	version     Version
 	expiry      time.Duration
+	renewalTime time.Duration
 	recallCount uint64
-	stats       map[model.Location]model.Stat
-	locations   map[model.InodeID]model.Location
-	// useRound is the Cache.round in which Get last found a directory, and parentUseRound one with a cached child.
-	useRound, parentUseRound atomic.Uint64
+	// directoryCount is the number of cached directories that the lease covers.
+	directoryCount int
+	// useRound is the Cache.round in which one of them was last used, and parentUseRound one that has a subdirectory.
+	useRound, parentUseRound uint64
+}
+
+// cachedDirectory is one directory. Its times are on clock.Now.
+type cachedDirectory struct {
+	location model.Location
+	lease    *shardLease
+	// isParent means that a subdirectory has been cached.
+	isParent           bool
+	useTime, fetchTime time.Duration
+	stat               model.Stat
 }
 
 // Ticket records the state of a lease when a lookup or a renewal is sent.
@@ -60,153 +74,226 @@ type Ticket struct {
 	// Renewal goes in the request.
 	Renewal
 
+	// IsRenewalDue means that a lookup should also carry the renewals for the other shards of its gateway.
+	IsRenewalDue bool
+	// SendTime is on clock.Now.
+	SendTime time.Duration
+
 	location    model.Location
-	sendTime    time.Duration
 	recallCount uint64
 }
 
-// NewCache returns a cache of at most capacity directories. onDropped, if not nil, is called for
-// each entry that is invalidated or evicted. It runs under the cache's lock and must not block.
-func NewCache(capacity int, onDropped func(model.Location, model.InodeID)) *Cache {
-	return &Cache{capacity: capacity, onDropped: onDropped, shards: map[statemachine.ShardID]*shardCache{},
-		childCounts: map[model.InodeID]int{}, round: maxUnusedRoundCount}
+// NewCache returns a cache of at most capacity directories.
+func NewCache(capacity int) *Cache {
+	return &Cache{
+		capacity:   capacity,
+		shards:     map[statemachine.ShardID]*shardLease{},
+		byInode:    map[model.InodeID]*cachedDirectory{},
+		byLocation: map[model.Location]*cachedDirectory{},
+		round:      maxUnusedRoundCount,
+	}
 }
 
 // Get returns the directory at location and the remaining time of its lease. The result is false if
 // it is not cached or the lease has ended.
 func (c *Cache) Get(location model.Location) (model.Stat, time.Duration, bool) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	shard := c.shards[location.Directory.Home()]
-	if shard == nil {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	directory := c.byLocation[location]
+	if directory == nil {
 		return model.Stat{}, 0, false
 	}
-	stat, found := shard.stats[location]
-	if !found {
-		return stat, 0, false
+	remaining := c.useDirectory(directory, clock.Now())
+	return directory.stat, remaining, remaining > 0
+}
+
+// GetRecent returns the directory at location if its lease is valid and its lookup began within maxAge.
+func (c *Cache) GetRecent(location model.Location, maxAge time.Duration) (model.Stat, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	directory, now := c.byLocation[location], clock.Now()
+	if directory == nil || now-directory.fetchTime > maxAge || c.useDirectory(directory, now) <= 0 {
+		return model.Stat{}, false
 	}
-	if shard.useRound.Store(c.round); c.childCounts[stat.Inode] > 0 || location.Directory == model.RootDirectory {
-		shard.parentUseRound.Store(c.round)
+	return directory.stat, true
+}
+
+// GetPath counts the leading elements of path that are cached under a valid lease, and stores their attributes in
+// stats. isExpired means that the next element is cached too, and needs a renewal.
+func (c *Cache) GetPath(path []model.FileRef, stats []model.Stat) (validCount int, isExpired bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := clock.Now()
+	for index := range path {
+		directory := c.byInode[path[index].Inode]
+		if directory == nil || directory.location != path[index].Location {
+			break
+		}
+		// The elements after an expired one count as used, so that one round renews their leases too.
+		isExpired = c.useDirectory(directory, now) <= 0 || isExpired
+		if !isExpired {
+			stats[index] = directory.stat
+			validCount++
+		}
 	}
-	remaining := shard.expiry - clock.Now()
-	return stat, remaining, remaining > 0
+	return validCount, isExpired
+}
+
+// useDirectory returns the remaining time of the lease of directory.
+func (c *Cache) useDirectory(directory *cachedDirectory, now time.Duration) time.Duration {
+	directory.useTime, directory.lease.useRound = now, c.round
+	if directory.isParent || directory.location.Directory == model.RootDirectory {
+		directory.lease.parentUseRound = c.round
+	}
+	return directory.lease.expiry - now
 }
 
 // BeginLookup must be called before the lookup of location is sent.
 func (c *Cache) BeginLookup(location model.Location) Ticket {
-	ticket := Ticket{Renewal: Renewal{Shard: location.Directory.Home()}, location: location, sendTime: clock.Now()}
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	if shard := c.shards[ticket.Shard]; shard != nil {
-		ticket.Version, ticket.recallCount = shard.version, shard.recallCount
+	shard, now := location.Directory.Home(), clock.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	lease := c.getLease(shard)
+	return Ticket{
+		Renewal: Renewal{shard, lease.version}, IsRenewalDue: now-lease.renewalTime >= minRenewalInterval,
+		SendTime: now, location: location, recallCount: lease.recallCount,
 	}
-	return ticket
 }
 
-// BeginRenewals is BeginLookup for the leases of all shards whose directories were recently used.
-func (c *Cache) BeginRenewals() (tickets []Ticket) {
+// BeginRenewals is BeginLookup for the leases that isSelected accepts and whose directories were recently used. It
+// omits those that it has returned within minRenewalInterval. isSelected runs under the cache's lock.
+func (c *Cache) BeginRenewals(isSelected func(statemachine.ShardID) bool) (tickets []Ticket) {
 	now := clock.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.round++
-	for id, shard := range c.shards {
-		if len(shard.stats) > 0 && c.round-shard.useRound.Load() <= maxUnusedRoundCount {
-			tickets = append(tickets, Ticket{Renewal: Renewal{id, shard.version}, sendTime: now})
+	for shard, lease := range c.shards {
+		if now-lease.renewalTime < minRenewalInterval || !isSelected(shard) {
+			continue
+		}
+		lease.renewalTime = now
+		if lease.directoryCount > 0 && c.round-lease.useRound <= maxUnusedRoundCount {
+			tickets = append(tickets, Ticket{Renewal: Renewal{shard, lease.version}, SendTime: now})
 		}
 	}
 	if len(tickets) > maxRenewalCount {
 		return slices.DeleteFunc(tickets, func(ticket Ticket) bool {
-			return c.round-c.shards[ticket.Shard].parentUseRound.Load() > maxUnusedRoundCount
+			return c.round-c.shards[ticket.Shard].parentUseRound > maxUnusedRoundCount
 		})
 	}
 	return tickets
 }
 
-// FinishLookup applies the grant of a reply, and caches stat if the grant permits. stat is nil after a renewal.
-func (c *Cache) FinishLookup(ticket Ticket, grant *Grant, stat *model.Stat) {
+// EndRound marks the end of an interval in which the holder was active. Idle time makes no lease unused.
+func (c *Cache) EndRound() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	shard := c.getShard(ticket.Shard)
-	switch {
-	case grant.Reset, grant.Version.Incarnation != shard.version.Incarnation, ticket.Version.Counter > shard.version.Counter:
-		for directory := range shard.locations {
-			c.dropDirectory(shard, directory)
-		}
-		shard.expiry = 0
-	case grant.Version.Counter < shard.version.Counter:
-		return
-	default:
-		for _, change := range grant.Changed {
-			c.applyChange(shard, change)
-		}
-	}
-	shard.version = grant.Version
-	shard.expiry = max(shard.expiry, ticket.sendTime+trustedDuration)
-	if stat != nil && grant.Cacheable && ticket.recallCount == shard.recallCount {
-		c.addDirectory(shard, ticket.location, stat)
-	}
+	c.round++
 }
 
-func (c *Cache) applyChange(shard *shardCache, change Change) {
-	if change.ModifyTime == 0 {
-		c.dropDirectory(shard, change.Directory)
-		return
+// FinishLookup applies the grant of a reply, and caches stat if the grant permits. stat is nil after a renewal.
+// It returns the cached directories that the grant has invalidated.
+func (c *Cache) FinishLookup(ticket Ticket, grant *Grant, stat *model.Stat) (invalidated []model.InodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	lease := c.getLease(ticket.Shard)
+	switch {
+	case grant.Reset, grant.Version.Incarnation != lease.version.Incarnation,
+		ticket.Version.Counter > lease.version.Counter:
+		invalidated, lease.expiry = c.listDirectories(lease), 0
+	case grant.Version.Counter < lease.version.Counter:
+		return nil
+	default:
+		invalidated = c.applyChanges(lease, grant.Changed)
 	}
-	location, isCached := shard.locations[change.Directory]
-	if stat := shard.stats[location]; isCached && change.ModifyTime > stat.ChangeTime {
-		stat.Attributes.ModifyTime, stat.ChangeTime = change.ModifyTime, change.ModifyTime
-		shard.stats[location] = stat
+	for _, id := range invalidated {
+		c.dropDirectory(c.byInode[id])
 	}
+	lease.version = grant.Version
+	lease.expiry = max(lease.expiry, ticket.SendTime+trustedDuration)
+	if stat != nil && grant.Cacheable && ticket.recallCount == lease.recallCount {
+		c.addDirectory(&cachedDirectory{
+			location: ticket.location, lease: lease, useTime: ticket.SendTime, fetchTime: ticket.SendTime, stat: *stat,
+		})
+	}
+	return invalidated
+}
+
+func (c *Cache) listDirectories(lease *shardLease) (ids []model.InodeID) {
+	for id, directory := range c.byInode {
+		if len(ids) == lease.directoryCount {
+			break
+		}
+		if directory.lease == lease {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (c *Cache) applyChanges(lease *shardLease, changes []Change) (invalidated []model.InodeID) {
+	for _, change := range changes {
+		switch directory := c.byInode[change.Directory]; {
+		case directory == nil || directory.lease != lease:
+		case change.ModifyTime == 0:
+			invalidated = append(invalidated, change.Directory)
+		case change.ModifyTime > directory.stat.ChangeTime:
+			directory.stat.Attributes.ModifyTime, directory.stat.ChangeTime = change.ModifyTime, change.ModifyTime
+		}
+	}
+	return invalidated
 }
 
 // ApplyRecall drops the recalled directory. The holder replies to the recall afterwards.
 func (c *Cache) ApplyRecall(recall *Recall) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	shard := c.getShard(recall.Shard)
-	shard.recallCount++
-	c.dropDirectory(shard, recall.Directory)
+	c.getLease(recall.Shard).recallCount++
+	c.dropDirectory(c.byInode[recall.Directory])
 }
 
-func (c *Cache) getShard(id statemachine.ShardID) *shardCache {
-	shard := c.shards[id]
-	if shard == nil {
-		shard = &shardCache{stats: map[model.Location]model.Stat{}, locations: map[model.InodeID]model.Location{}}
-		shard.useRound.Store(c.round)
-		c.shards[id] = shard
+func (c *Cache) getLease(shard statemachine.ShardID) *shardLease {
+	lease := c.shards[shard]
+	if lease == nil {
+		lease = &shardLease{renewalTime: -minRenewalInterval, useRound: c.round}
+		c.shards[shard] = lease
 	}
-	return shard
+	return lease
 }
 
-func (c *Cache) addDirectory(shard *shardCache, location model.Location, stat *model.Stat) {
-	if previous := shard.stats[location].Inode; previous != stat.Inode {
-		c.dropDirectory(shard, previous)
-		c.dropDirectory(shard, stat.Inode)
-		if c.entryCount >= c.capacity {
-			for victim := range shard.locations {
-				c.dropDirectory(shard, victim)
-				break
-			}
+func (c *Cache) addDirectory(added *cachedDirectory) {
+	previous := c.byInode[added.stat.Inode]
+	added.isParent = previous != nil && previous.isParent
+	c.dropDirectory(previous)
+	c.dropDirectory(c.byLocation[added.location])
+	if len(c.byInode) >= c.capacity {
+		c.dropDirectory(c.selectVictim())
+	}
+	c.byInode[added.stat.Inode], c.byLocation[added.location] = added, added
+	added.lease.directoryCount++
+	added.lease.useRound = c.round
+	if parent := c.byInode[added.location.Directory]; parent != nil {
+		parent.isParent = true
+	}
+}
+
+func (c *Cache) selectVictim() (victim *cachedDirectory) {
+	sampleCount := 0
+	for _, directory := range c.byInode {
+		if victim == nil || directory.useTime < victim.useTime {
+			victim = directory
 		}
-		shard.locations[stat.Inode] = location
-		c.entryCount++
-		c.childCounts[location.Directory]++
+		if sampleCount++; sampleCount == evictionSampleCount {
+			break
+		}
 	}
-	shard.stats[location] = *stat
+	return victim
 }
 
-func (c *Cache) dropDirectory(shard *shardCache, directory model.InodeID) {
-	location, found := shard.locations[directory]
-	if !found {
-		return
-	}
-	delete(shard.locations, directory)
-	delete(shard.stats, location)
-	c.entryCount--
-	if c.childCounts[location.Directory]--; c.childCounts[location.Directory] == 0 {
-		delete(c.childCounts, location.Directory)
-	}
-	if c.onDropped != nil {
-		c.onDropped(location, directory)
+// dropDirectory accepts nil.
+func (c *Cache) dropDirectory(directory *cachedDirectory) {
+	if directory != nil {
+		delete(c.byInode, directory.stat.Inode)
+		delete(c.byLocation, directory.location)
+		directory.lease.directoryCount--
 	}
 }

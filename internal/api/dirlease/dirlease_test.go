@@ -22,7 +22,7 @@ var (
 )
 
 func newFixture() *fixture {
-	f := &fixture{cache: NewCache(10, nil)}
+	f := &fixture{cache: NewCache(10)}
 	f.table = NewTable(func(_ context.Context, _ string, id model.InodeID) error {
 		if f.isPaused {
 			return errors.New("no answer")

@@ -2,6 +2,7 @@ package dirlease
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -15,8 +16,8 @@ import (
 const (
 	// maxLogLength bounds the changes that a grant lists. A holder that is further behind is reset.
 	maxLogLength = 8192
-	// holderRetention is how long an idle holder can resume without a reset.
-	holderRetention = 5 * time.Minute
+	// maxHintCount bounds the unanswered recalls to a holder without a lease.
+	maxHintCount    = 16
 	filterWordCount = 256
 )
 
@@ -40,6 +41,7 @@ type Table[H comparable] struct {
 type holder struct {
 	incarnation uint64
 	expiry      time.Duration
+	hintCount   atomic.Int32
 	// filter has a bit for each directory that the holder may have cached, which spares most recalls.
 	filter [filterWordCount]uint64
 }
@@ -94,14 +96,13 @@ func (t *Table[H]) BeginChange(ctx context.Context, directory model.InodeID) err
 	t.appendChange(Change{Directory: directory})
 	now := clock.Now()
 	for key, record := range t.holders {
-		if remaining := record.expiry - now; remaining > 0 && record.filter[word]&bit != 0 {
-			recalls.Go(func() {
-				lease, cancel := context.WithTimeout(ctx, remaining)
-				defer cancel()
-				if t.recall(lease, key, directory) != nil {
-					<-lease.Done()
-				}
-			})
+		switch remaining := record.expiry - now; {
+		case record.filter[word]&bit == 0:
+		case remaining > 0:
+			recalls.Go(func() { t.awaitRecall(ctx, key, directory, remaining) })
+		case record.hintCount.Load() < maxHintCount:
+			record.hintCount.Add(1)
+			go t.sendHint(key, record, directory)
 		}
 	}
 	t.mutex.Unlock()
@@ -110,6 +111,24 @@ func (t *Table[H]) BeginChange(ctx context.Context, directory model.InodeID) err
 		return clock.Sleep(ctx, remaining)
 	}
 	return ctx.Err()
+}
+
+// awaitRecall returns once the holder has answered, or after the remaining time of its lease.
+func (t *Table[H]) awaitRecall(ctx context.Context, key H, directory model.InodeID, remaining time.Duration) {
+	lease, cancel := context.WithTimeout(ctx, remaining)
+	defer cancel()
+	if t.recall(lease, key, directory) != nil {
+		<-lease.Done()
+	}
+}
+
+// sendHint recalls directory from a holder without a lease, whose kernel can still have the entry. No change waits
+// for it, because that holder renews its lease before it relies on the entry.
+func (t *Table[H]) sendHint(key H, record *holder, directory model.InodeID) {
+	defer record.hintCount.Add(-1)
+	ctx, cancel := context.WithTimeout(context.Background(), Duration)
+	defer cancel()
+	_ = t.recall(ctx, key, directory)
 }
 
 // EndChange undoes BeginChange.
@@ -140,16 +159,12 @@ func (t *Table[H]) MayBeOutdated(directory model.InodeID) bool {
 	return clock.Now() < max(t.outdatedUntil[word], t.previousExpiry)
 }
 
-// DropIdleHolders frees the records of holders that have not renewed for a long time.
-func (t *Table[H]) DropIdleHolders() {
+// DropHolders frees the records of the holders that isGone selects, once their leases have ended.
+func (t *Table[H]) DropHolders(isGone func(H) bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := clock.Now()
-	for key, record := range t.holders {
-		if now-record.expiry > holderRetention {
-			delete(t.holders, key)
-		}
-	}
+	maps.DeleteFunc(t.holders, func(key H, record *holder) bool { return record.expiry < now && isGone(key) })
 }
 
 func (t *Table[H]) appendChange(change Change) {

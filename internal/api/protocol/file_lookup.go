@@ -34,6 +34,8 @@ type FileLookupRequest struct {
 	Lease dirlease.Version
 	// Holder is that of a GetFileRequest.
 	Holder model.LeaseEpoch
+	// Renewals is that of a LookupRequest.
+	Renewals []dirlease.Renewal
 }
 
 // FileLookupReply is the answer to a FileLookupRequest.

@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -80,8 +81,8 @@ func (z *FileLookupReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileLookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
@@ -122,6 +123,14 @@ func (z *FileLookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Renewals)))
+	for za0001 := range z.Renewals {
+		o, err = z.Renewals[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Renewals", za0001)
+			return
+		}
 	}
 	return
 }
@@ -256,6 +265,27 @@ func (z *FileLookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Renewals")
+			return
+		}
+		if cap(z.Renewals) >= int(zb0004) {
+			z.Renewals = (z.Renewals)[:zb0004]
+		} else {
+			z.Renewals = make([]dirlease.Renewal, zb0004)
+		}
+		for za0001 := range z.Renewals {
+			bts, err = z.Renewals[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Renewals", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -276,7 +306,10 @@ func (z *FileLookupRequest) Msgsize() (s int) {
 	} else {
 		s += msgp.StringPrefixSize + len(*z.Prefix)
 	}
-	s += z.Lease.Msgsize() + z.Holder.Msgsize()
+	s += z.Lease.Msgsize() + z.Holder.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Renewals {
+		s += z.Renewals[za0001].Msgsize()
+	}
 	return
 }
 

@@ -44,6 +44,8 @@ type LookupRequest struct {
 	CheckBucket bool
 	// Content asks for the extents. Without it they are returned only if they are few and small.
 	Content bool
+	// Renewals is that of a dirlease.RenewalRequest.
+	Renewals []dirlease.Renewal
 }
 
 // LookupReply is the answer to a LookupRequest.
@@ -53,6 +55,8 @@ type LookupReply struct {
 	HasExtents bool
 	Lease      dirlease.Grant
 	Clock      model.ShardTime
+	// Grants is that of a dirlease.RenewalReply.
+	Grants []*dirlease.Grant
 }
 
 // GetFileRequest asks for the current state of an inode. Its options are those of LookupRequest.

@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -620,8 +621,8 @@ func (z *LeaseRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LookupReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBool(o, z.Found)
 	o, err = z.Snapshot.MarshalMsg(o)
 	if err != nil {
@@ -638,6 +639,18 @@ func (z *LookupReply) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Clock")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
+	for za0001 := range z.Grants {
+		if z.Grants[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Grants[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Grants", za0001)
+				return
+			}
+		}
 	}
 	return
 }
@@ -691,6 +704,38 @@ func (z *LookupReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grants")
+			return
+		}
+		if cap(z.Grants) >= int(zb0002) {
+			z.Grants = (z.Grants)[:zb0002]
+		} else {
+			z.Grants = make([]*dirlease.Grant, zb0002)
+		}
+		for za0001 := range z.Grants {
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Grants[za0001] = nil
+			} else {
+				if z.Grants[za0001] == nil {
+					z.Grants[za0001] = new(dirlease.Grant)
+				}
+				bts, err = z.Grants[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Grants", za0001)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -705,15 +750,22 @@ func (z *LookupReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LookupReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + z.Snapshot.Msgsize() + msgp.BoolSize + z.Lease.Msgsize() + z.Clock.Msgsize()
+	s = 1 + msgp.BoolSize + z.Snapshot.Msgsize() + msgp.BoolSize + z.Lease.Msgsize() + z.Clock.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Grants {
+		if z.Grants[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Grants[za0001].Msgsize()
+		}
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Location")
@@ -726,6 +778,14 @@ func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.CheckBucket)
 	o = msgp.AppendBool(o, z.Content)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Renewals)))
+	for za0001 := range z.Renewals {
+		o, err = z.Renewals[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Renewals", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -770,6 +830,27 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Renewals")
+			return
+		}
+		if cap(z.Renewals) >= int(zb0002) {
+			z.Renewals = (z.Renewals)[:zb0002]
+		} else {
+			z.Renewals = make([]dirlease.Renewal, zb0002)
+		}
+		for za0001 := range z.Renewals {
+			bts, err = z.Renewals[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Renewals", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -784,7 +865,10 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LookupRequest) Msgsize() (s int) {
-	s = 1 + z.Location.Msgsize() + z.Lease.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Location.Msgsize() + z.Lease.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Renewals {
+		s += z.Renewals[za0001].Msgsize()
+	}
 	return
 }
 

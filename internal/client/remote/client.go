@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	directoryCacheCapacity = 16384
+	directoryCacheCapacity = 32768
 	// deadlineGranularity is how long operations share one context, which spares each a timer.
 	deadlineGranularity = 500 * time.Millisecond
 	// CloseTimeout bounds each step of a shutdown.
@@ -100,6 +100,7 @@ type Client struct {
 	directories       *dirlease.Cache
 	directoryObserver atomic.Pointer[DirectoryObserver]
 	directoryRenewals directoryRenewals
+	invalidated       invalidatedDirectories
 	pages             pageTable
 	pageCalls         errgroup.Group
 	usedNames         usedNames
@@ -135,7 +136,7 @@ func Connect(
 		config:         config,
 		router:         router,
 		observer:       observer,
-		directories:    dirlease.NewCache(directoryCacheCapacity, nil),
+		directories:    dirlease.NewCache(directoryCacheCapacity),
 		cache:          newCache(config.CacheBytes),
 		renewalRequest: make(chan struct{}, 1),
 		prefetchSlots:  make(chan struct{}, maxPrefetchCount),

@@ -20,7 +20,8 @@ const entryChangeTimeout = 5 * time.Second
 
 // DirectoryObserver is a front end that keeps its own state of directories.
 type DirectoryObserver interface {
-	// RecallDirectory drops a directory from the front end's caches. The directory changes once it returns.
+	// RecallDirectory drops a directory from the front end's caches. If the host has a lease, the
+	// directory changes once it returns. Otherwise the call can be late or missing, and only CheckPath is reliable.
 	RecallDirectory(model.InodeID)
 	// DescribeDirectory returns the last known state of a directory. isKnown is false for Root and its ancestors.
 	DescribeDirectory(model.InodeID) (location model.Location, attributes model.Attributes, isKnown bool)
@@ -44,13 +45,6 @@ func (c *Client) recallDirectory(_ context.Context, _ *rpc.Conn, recall *dirleas
 		(*observer).RecallDirectory(recall.Directory)
 	}
 	return nil, nil
-}
-
-// GetLeasedDirectory returns the cached directory at location and how long it stays valid without
-// a recall. The duration is not positive if there is none.
-func (c *Client) GetLeasedDirectory(location model.Location) (model.Stat, time.Duration) {
-	stat, remaining, _ := c.directories.Get(location)
-	return stat, remaining
 }
 
 // DropDirectory removes a directory that is gone from the cache. An import removes one without a recall.

@@ -3,7 +3,7 @@ package remote
 import (
 	"context"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -13,101 +13,158 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
-const (
-	directoryRenewalInterval = dirlease.Duration * 6 / 10
-	// minRenewalWait is the least time for which a lookup waits for a renewal before it asks the shard itself.
-	minRenewalWait = 5 * time.Millisecond
-)
+// Directory leases are renewed in three ways:
+//
+//   - A lookup carries the renewals for all shards of its gateway, a few times a second. A busy host needs no other.
+//   - A caller that meets an expired lease starts a round of one call per gateway, and waits for its own.
+//   - While a host is active, periodic rounds spare it that wait at distant gateways. At a near one it costs less.
 
-// directoryRenewals renews all directory leases in rounds of one call per gateway. The first lookup
-// after an idle period starts a round, and the rounds stop after an interval without a lookup. Later rounds
-// skip near gateways, where the lookups that a lapsed lease causes cost less than the renewals.
+const directoryRenewalInterval = dirlease.Duration * 6 / 10
+
 type directoryRenewals struct {
-	mutex             sync.Mutex
-	isRunning, isUsed bool
-	cancelRound       context.CancelFunc
-	// replies has a channel for each shard of the latest round, which is closed once its call has ended.
+	// isUsed means that the cache was used in the current interval. isPeriodic means that the rounds are running.
+	isUsed, isPeriodic atomic.Bool
+
+	mutex sync.Mutex
+	// replies has a channel for each shard, which is closed once the latest call that renews its lease has ended.
 	replies map[statemachine.ShardID]chan struct{}
 }
 
-// FindLeasedDirectory returns the cached directory at location, if its lease is valid or is being renewed.
-func (c *Client) FindLeasedDirectory(location model.Location) (model.Stat, bool) {
-	if c.config.Strict { // only a lookup checks the bucket
-		return model.Stat{}, false
+// recordDirectoryUse starts the periodic rounds, which stop after an interval without a use.
+func (c *Client) recordDirectoryUse() {
+	r := &c.directoryRenewals
+	r.isUsed.Store(true)
+	if !r.isPeriodic.Load() && r.isPeriodic.CompareAndSwap(false, true) {
+		go clock.Repeat(c.ctx, directoryRenewalInterval, c.runPeriodicRound)
 	}
-	stat, _, isTrusted := c.directories.Get(location)
+}
+
+func (c *Client) runPeriodicRound() (hasNextRound bool) {
+	r := &c.directoryRenewals
+	if !r.isUsed.Swap(false) {
+		r.isPeriodic.Store(false)
+		return false
+	}
+	c.directories.EndRound()
+	now := clock.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	c.startRenewalRound(func(shard statemachine.ShardID) bool {
+		return !c.roundTrip.isNear(c.router.GetLeader(shard), now)
+	})
+	return true
+}
+
+// awaitRenewal makes one attempt to renew the lease on shard, and those of the other shards in parallel.
+func (c *Client) awaitRenewal(ctx context.Context, shard statemachine.ShardID) {
 	r := &c.directoryRenewals
 	r.mutex.Lock()
-	r.isUsed = true
-	if !r.isRunning {
-		c.startRenewalRound()
-		go clock.Repeat(c.ctx, directoryRenewalInterval, c.finishRenewalRound)
-	}
-	reply := r.replies[location.Directory.Home()]
+	c.startRenewalRound(func(statemachine.ShardID) bool { return true })
+	reply := r.replies[shard]
 	r.mutex.Unlock()
-	if !isTrusted && stat.Inode != 0 && reply != nil {
-		_, roundTrip := c.roundTrip.getEstimate()
-		awaitClose(reply, minRenewalWait+roundTrip)
-		stat, _, isTrusted = c.directories.Get(location)
+	if reply != nil {
+		select {
+		case <-reply:
+		case <-ctx.Done():
+		}
 	}
-	if isTrusted {
-		c.recordUsedDirectory(location)
-	}
-	return stat, isTrusted
 }
 
 // startRenewalRound requires directoryRenewals.mutex.
-func (c *Client) startRenewalRound() {
+func (c *Client) startRenewalRound(isSelected func(statemachine.ShardID) bool) {
 	r := &c.directoryRenewals
-	ticketsByNode, now := map[membership.NodeID][]dirlease.Ticket{}, clock.Now()
-	for _, ticket := range c.directories.BeginRenewals() {
+	ticketsByNode := map[membership.NodeID][]dirlease.Ticket{}
+	for _, ticket := range c.directories.BeginRenewals(isSelected) {
 		node := c.router.GetLeader(ticket.Shard)
-		if !r.isRunning || !c.roundTrip.isNear(node, now) {
-			ticketsByNode[node] = append(ticketsByNode[node], ticket)
-		}
+		ticketsByNode[node] = append(ticketsByNode[node], ticket)
 	}
-	r.isRunning, r.isUsed, r.replies = true, false, map[statemachine.ShardID]chan struct{}{}
-	ctx, cancel := context.WithCancel(c.ctx)
-	r.cancelRound = cancel
+	if r.replies == nil {
+		r.replies = map[statemachine.ShardID]chan struct{}{}
+	}
 	for node, tickets := range ticketsByNode {
 		reply := make(chan struct{})
 		for _, ticket := range tickets {
 			r.replies[ticket.Shard] = reply
 		}
-		go func() { // ends with the round
+		go func() { // A gateway answers without waiting, and a call to a silent one fails after about a second.
 			defer close(reply)
-			c.renewDirectories(ctx, node, tickets)
+			c.renewDirectories(node, tickets)
 		}()
 	}
 }
 
-func (c *Client) finishRenewalRound() (hasNextRound bool) {
-	r := &c.directoryRenewals
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.cancelRound()
-	r.isRunning = r.isUsed
-	if r.isRunning {
-		c.startRenewalRound()
+// renewDirectories makes one attempt. The next lookup on a shard finds its new leader, and reports any error.
+func (c *Client) renewDirectories(node membership.NodeID, tickets []dirlease.Ticket) {
+	request := &dirlease.RenewalRequest{Renewals: listRenewals(tickets)}
+	reply, err := membership.CallNode(c.NewCallContext(), c.router, node, mountrpc.RenewDirectories, request)
+	if err == nil {
+		c.roundTrip.addSample(clock.Now() - tickets[0].SendTime)
+		c.finishRenewals(tickets, reply.Grants)
 	}
-	return r.isRunning
 }
 
-// renewDirectories makes one attempt. The next lookup on a shard finds its new leader, and reports any error.
-func (c *Client) renewDirectories(ctx context.Context, node membership.NodeID, tickets []dirlease.Ticket) {
-	request := &dirlease.RenewalRequest{Renewals: make([]dirlease.Renewal, len(tickets))}
-	for index, ticket := range tickets {
-		request.Renewals[index] = ticket.Renewal
+// beginAttachedRenewals returns the renewals that travel with the lookup of ticket.
+func (c *Client) beginAttachedRenewals(ticket dirlease.Ticket) []dirlease.Ticket {
+	if !ticket.IsRenewalDue {
+		return nil
 	}
-	sendTime := clock.Now()
-	reply, err := membership.CallNode(ctx, c.router, node, mountrpc.RenewDirectories, request)
-	if err != nil || len(reply.Grants) != len(tickets) {
-		return
+	node := c.router.GetLeader(ticket.Shard)
+	return c.directories.BeginRenewals(func(shard statemachine.ShardID) bool {
+		return c.router.GetLeader(shard) == node
+	})
+}
+
+func listRenewals(tickets []dirlease.Ticket) (renewals []dirlease.Renewal) {
+	for _, ticket := range tickets {
+		renewals = append(renewals, ticket.Renewal)
 	}
-	c.roundTrip.addSample(clock.Now() - sendTime)
-	for index, grant := range reply.Grants {
-		if grant != nil {
-			c.directories.FinishLookup(tickets[index], grant, nil)
+	return renewals
+}
+
+func (c *Client) finishRenewals(tickets []dirlease.Ticket, grants []*dirlease.Grant) {
+	for index := range min(len(tickets), len(grants)) {
+		if grants[index] != nil {
+			c.reportInvalidated(c.directories.FinishLookup(tickets[index], grants[index], nil))
 		}
 	}
+}
+
+// invalidatedDirectories queues what the DirectoryObserver has yet to learn from renewals. The caller that receives a
+// renewal cannot tell it, because that caller can hold the locks that the observer needs.
+type invalidatedDirectories struct {
+	mutex      sync.Mutex
+	queued     []model.InodeID
+	isDraining bool
+}
+
+// reportInvalidated omits what exceeds the queue's limit, which CheckPath still detects.
+func (c *Client) reportInvalidated(directories []model.InodeID) {
+	observer := c.directoryObserver.Load()
+	if len(directories) == 0 || observer == nil {
+		return
+	}
+	i := &c.invalidated
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.queued = append(i.queued, directories[:min(len(directories), directoryCacheCapacity-len(i.queued))]...)
+	if !i.isDraining {
+		i.isDraining = true
+		go c.drainInvalidated(*observer) // ends with the queue, or when c closes
+	}
+}
+
+func (c *Client) drainInvalidated(observer DirectoryObserver) {
+	for batch := c.invalidated.takeBatch(); len(batch) > 0; batch = c.invalidated.takeBatch() {
+		for index := 0; index < len(batch) && c.ctx.Err() == nil; index++ {
+			observer.RecallDirectory(batch[index])
+		}
+	}
+}
+
+func (i *invalidatedDirectories) takeBatch() (batch []model.InodeID) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	batch, i.queued = i.queued, nil
+	i.isDraining = len(batch) > 0
+	return batch
 }

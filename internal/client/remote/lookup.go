@@ -88,13 +88,14 @@ func (c *Client) fetchEntry(
 func (c *Client) sendLookup(
 	ctx context.Context, request *protocol.LookupRequest, page *leasedPage,
 ) (*protocol.LookupReply, error) {
-	ticket, sendTime := c.directories.BeginLookup(request.Location), clock.Now()
-	request.Lease = ticket.Version
+	ticket := c.directories.BeginLookup(request.Location)
+	renewals := c.beginAttachedRenewals(ticket)
+	request.Lease, request.Renewals = ticket.Version, listRenewals(renewals)
 	reply, err := Call(ctx, c, mountrpc.Lookup, request)
 	if err != nil {
 		return nil, err
 	}
-	c.finishLookup(request.Location, ticket, sendTime, reply)
+	c.finishLookup(request.Location, ticket, renewals, reply)
 	if found := reply.Snapshot.Stat.Inode; page != nil && page.request.Shard == found.Home() {
 		c.pages.setPage(found, page)
 	}
@@ -104,9 +105,10 @@ func (c *Client) sendLookup(
 func (c *Client) sendFileLookup(
 	ctx context.Context, location model.Location, options LookupOptions,
 ) (*protocol.FileLookupReply, error) {
-	intent, ticket, sendTime := options.Open, c.directories.BeginLookup(location), clock.Now()
+	intent, ticket := options.Open, c.directories.BeginLookup(location)
+	renewals := c.beginAttachedRenewals(ticket)
 	request := &protocol.FileLookupRequest{
-		Shard: location.Directory.Home(), Location: location, Lease: ticket.Version,
+		Shard: location.Directory.Home(), Location: location, Lease: ticket.Version, Renewals: listRenewals(renewals),
 		IsWriter: intent.IsWriter, NeedsExtents: options.NeedsContent, NeedsBytes: intent.NeedsBytes,
 	}
 	if intent.IsWriter {
@@ -120,15 +122,16 @@ func (c *Client) sendFileLookup(
 		return nil, err
 	}
 	c.recordHolds(ctx, request.Holder, reply.Entry.Snapshot.Extents)
-	c.finishLookup(location, ticket, sendTime, &reply.Entry)
+	c.finishLookup(location, ticket, renewals, &reply.Entry)
 	return reply, nil
 }
 
 func (c *Client) finishLookup(
-	location model.Location, ticket dirlease.Ticket, sendTime time.Duration, reply *protocol.LookupReply,
+	location model.Location, ticket dirlease.Ticket, renewals []dirlease.Ticket, reply *protocol.LookupReply,
 ) {
-	c.roundTrip.recordReply(c.router.GetLeader(ticket.Shard), sendTime, clock.Now())
-	c.directories.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat)
+	c.roundTrip.recordReply(c.router.GetLeader(ticket.Shard), ticket.SendTime, clock.Now())
+	c.finishRenewals(renewals, reply.Grants) // A reset of the lookup's own shard must not drop the directory.
+	c.reportInvalidated(c.directories.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat))
 	c.pages.recordKind(location.Directory, reply.Snapshot.Stat.Kind)
 }
 

@@ -101,9 +101,14 @@ func (c *Client) requestPage(request protocol.PageRequest, useTime time.Duration
 }
 
 // prefetchPage asks for the entries of location if that is probably a directory. A directory's home
-// follows from its path, unless it or an ancestor was renamed.
+// follows from its path, unless it or an ancestor was renamed. A page costs more than a lookup and delays writers,
+// so a near gateway is asked only during a walk of a tree.
 func (c *Client) prefetchPage(location model.Location) *leasedPage {
 	if !c.pages.expectsDirectory(location.Directory) {
+		return nil
+	}
+	isNear := c.roundTrip.isNear(c.router.GetLeader(location.Directory.Home()), clock.Now())
+	if isNear && !c.pages.isScanned(location.Directory) {
 		return nil
 	}
 	names := []string{location.Name}

@@ -2,7 +2,6 @@ package mountserver
 
 import (
 	"context"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -11,26 +10,40 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// renewalTimeout bounds how long a shard without a quorum delays the renewals of the others.
-const renewalTimeout = 20 * time.Millisecond
+// endedContext makes a read of a shard fail instead of waiting.
+var endedContext = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
 
-func (s *Server) renewDirectories(ctx context.Context, conn *rpc.Conn, request *dirlease.RenewalRequest) (*dirlease.RenewalReply, error) {
-	if count := len(request.Renewals); count > s.Node.ShardCount() {
-		return nil, status.Errorf(status.InvalidArgument, "the request has %d renewals for %d shards", count, s.Node.ShardCount())
+func (s *Server) renewDirectories(
+	_ context.Context, conn *rpc.Conn, request *dirlease.RenewalRequest,
+) (*dirlease.RenewalReply, error) {
+	grants, err := s.grantRenewals(conn, request.Renewals)
+	return &dirlease.RenewalReply{Grants: grants}, err
+}
+
+// grantRenewals never waits, so a shard without a quorum delays no other.
+func (s *Server) grantRenewals(conn *rpc.Conn, renewals []dirlease.Renewal) ([]*dirlease.Grant, error) {
+	if len(renewals) == 0 {
+		return nil, nil
 	}
-	reply := &dirlease.RenewalReply{Grants: make([]*dirlease.Grant, len(request.Renewals))}
+	if len(renewals) > s.Node.ShardCount() {
+		return nil, status.Errorf(status.InvalidArgument,
+			"the request has %d renewals for %d shards", len(renewals), s.Node.ShardCount())
+	}
+	grants := make([]*dirlease.Grant, len(renewals))
 	if s.isFeedStale() {
-		return reply, nil
+		return grants, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
-	defer cancel()
-	for index, renewal := range request.Renewals {
+	for index, renewal := range renewals {
 		term, err := s.getServingTerm(renewal.Shard)
-		if err == nil && term.leader.Read(ctx, func(*statemachine.View) {}) == nil {
-			reply.Grants[index] = new(term.directories.Grant(conn, renewal.Version, 0, 0))
+		if err == nil && term.leader.Read(endedContext, func(*statemachine.View) {}) == nil {
+			grants[index] = new(term.directories.Grant(conn, renewal.Version, 0, 0))
 		}
 	}
-	return reply, nil
+	return grants, nil
 }
 
 // isFeedStale asks about a location that is never checked.

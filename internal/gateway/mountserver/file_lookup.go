@@ -15,7 +15,10 @@ import (
 const writerCheckTimeout = 250 * time.Millisecond
 
 func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupRequest) (*protocol.FileLookupReply, error) {
-	lookup := &protocol.LookupRequest{Location: request.Location, Content: request.IsWriter || request.NeedsExtents, Lease: request.Lease}
+	lookup := &protocol.LookupRequest{
+		Location: request.Location, Content: request.IsWriter || request.NeedsExtents,
+		Lease: request.Lease, Renewals: request.Renewals,
+	}
 	isPredicted, lookupName := request.Location.Directory == 0, c.lookupName
 	if isPredicted {
 		lookupName = c.describeName

@@ -34,7 +34,8 @@ func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) 
 		directory = reply.Snapshot.Stat.Inode
 	}
 	reply.Lease = c.term.directories.Grant(c.conn, request.Lease, directory, counter)
-	return reply, nil
+	reply.Grants, err = c.grantRenewals(c.conn, request.Renewals)
+	return reply, err
 }
 
 func (c *call) describeName(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {

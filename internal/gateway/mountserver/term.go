@@ -76,7 +76,7 @@ func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
 	}
 	defer s.terms.AddTerm(leader, t)()
 	for clock.Sleep(ctx, protocol.PinsPerGeneration*s.PinInterval) == nil {
-		t.directories.DropIdleHolders()
+		t.directories.DropHolders((*rpc.Conn).IsClosed)
 		t.reclaimForwards(ctx)
 	}
 }

@@ -30,7 +30,7 @@ type Resolver struct {
 
 // New registers a Resolver with node, which must not be running yet.
 func New(node *shard.Node) *Resolver {
-	resolver := &Resolver{node: node, cache: dirlease.NewCache(cacheCapacity, nil)}
+	resolver := &Resolver{node: node, cache: dirlease.NewCache(cacheCapacity)}
 	rpc.Handle(node.Mux(), resolveName, pki.RoleNode, resolver.serveName)
 	rpc.Handle(node.Mux(), mountrpc.RecallDirectory, pki.RoleNode, func(_ context.Context, _ *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
 		resolver.cache.ApplyRecall(recall)

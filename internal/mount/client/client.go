@@ -125,7 +125,7 @@ func Connect(ctx context.Context, router *membership.Router, mux *rpc.Mux, confi
 		config:         config,
 		router:         router,
 		startTime:      clock.Now(),
-		directories:    dirlease.NewCache(directoryCacheCapacity, nil),
+		directories:    dirlease.NewCache(directoryCacheCapacity),
 		cache:          newCache(config.CacheBytes),
 		renewalRequest: make(chan struct{}, 1),
 		uploadSlots:    make(chan struct{}, maxUploadCount),

@@ -59,7 +59,7 @@ func (c *Client) findLeasedDirectory(location model.Location) (model.Stat, bool)
 func (c *Client) startRenewalRound() {
 	r := &c.directoryRenewals
 	ticketsByNode, now := map[membership.NodeID][]dirlease.Ticket{}, clock.Now()
-	for _, ticket := range c.directories.BeginRenewals() {
+	for _, ticket := range c.directories.BeginRenewals(func(statemachine.ShardID) bool { return true }) {
 		node := c.router.GetLeader(ticket.Shard)
 		if !r.isRunning || !c.roundTrip.isNear(node, now) {
 			ticketsByNode[node] = append(ticketsByNode[node], ticket)
