@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
@@ -93,8 +92,6 @@ func TestWiderMarkerOfAnObjectClientLeavesRecords(t *testing.T) {
 	f.hosts[0].runScript("mkdir -m 700 inbox")
 	f.importObject("inbox/doc", "body")
 	f.runTool("sync", f.directory)
-	// The store's times have whole seconds, and an object of the marker's own second inherits from that marker.
-	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
 	f.putObjectWithUserMetadata("inbox/", "", map[string]string{"file-permissions": "0040755"})
 	f.waitForPermissionRecords(1)
 	f.startSuccessorCluster()

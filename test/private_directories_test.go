@@ -82,6 +82,21 @@ func TestConflictCopyInASuccessorOfItsDirectoryIsPrivate(t *testing.T) {
 	}
 }
 
+func TestWiderMarkerDirectlyAfterAPutLeavesItsFilePrivate(t *testing.T) {
+	f := startSmallCluster(t)
+	for round := range 4 { // In most rounds, both writes fall into one second of the store's clock.
+		directory := fmt.Sprint("inbox", round)
+		f.hosts[0].runScript("mkdir -m 700 " + directory)
+		f.runTool("sync", f.directory)
+		f.importObject(directory+"/doc", "body")
+		f.putObjectWithUserMetadata(directory+"/", "", map[string]string{"file-permissions": "0040755"})
+		f.waitForOutput(f.hosts[0], "stat -c %a "+directory, "755")
+		f.importObject(directory+"/later", "body")
+		f.waitForOutput(f.hosts[0], "stat -c %a "+directory+"/later", "644")
+		f.requirePermissions(map[string]string{directory + "/doc": "0:0 600"})
+	}
+}
+
 func TestLateMarkerCorrectsTheLastKeyOfALargeDirectory(t *testing.T) {
 	f := startSmallCluster(t)
 	f.hosts[0].runScript("mkdir -m 755 large")

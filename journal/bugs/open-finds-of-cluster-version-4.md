@@ -9,7 +9,6 @@ comparison took over 60 s on a loaded machine, so those do not show P3. Their sc
 | The same across public directories | `flock` of every older handle gives `EIO`, against "a rename always moves the inode with its locks" | Caused by that attempt. Kept, because it fails closed. Both need the access of each handle's opener checked at its advance |
 | `exec 3>f; chown 1001 f; sleep 3; echo new >&3` | The old bytes become a version of 1001 | One attempt, reverted: deferring the change to the save undid later changes and kept setuid |
 | `--shared-opens`: `O_TRUNC` of an empty file under a lock on another file; another host writes; a later locked write | It goes to a conflict copy without an error | No attempt. The default mode had the same cause, and ends the truncation at the unlock |
-| A private directory gets a wider marker in the same second as a PUT in it | The file inherits the wider mode (2 of 12 runs) | No attempt. The store's times have whole seconds, so failing closed would narrow the files of a new public directory |
 | Descriptors from before and after a change of `st_ino` | A process's POSIX locks conflict with each other | Chosen in `decisions/host-inode-numbers.md`. The contract does not provide for it |
 
 One result follows from the contract and is worse than before: a lock holder empties a queue with `open(O_TRUNC)`, keeps the descriptor and unlocks. The next holder reads the old queue,

@@ -227,7 +227,7 @@ func resolveImportedAttributes(txn *statemachine.Txn, directory *namespace.Direc
 		inherited := attributes
 		(request.Missing & protocol.SetPermissions).Copy(&attributes, previous)
 		if replacesDeletedFile(txn, replaced, request) {
-			attributes = selectPermissionsAfterDelete(attributes, inherited, request.Missing)
+			attributes = selectPrivatePermissions(attributes, inherited, request.Missing)
 		}
 		attributes.ModifyTime = max(txn.Time, previous.ModifyTime+1)
 	case directory.Listed && request.Missing&protocol.SetModifyTime != 0:
@@ -244,9 +244,9 @@ func replacesDeletedFile(txn *statemachine.Txn, replaced *namespace.Entry, reque
 		!request.NeedsMetadata && !request.IsUnreadable && !request.Mode.IsRecovery() && txn.ClusterVersion >= 3
 }
 
-// selectPermissionsAfterDelete returns inherited, the attributes of a new key, as far as they do not expose the deleted file.
-// kept has that file's permissions in missing. See journal/put-directly-after-delete.md.
-func selectPermissionsAfterDelete(kept, inherited model.Attributes, missing protocol.AttributeMask) model.Attributes {
+// selectPrivatePermissions returns inherited, the attributes of a new key, as far as they do not expose a file that
+// has the permissions of kept in missing. See journal/put-directly-after-delete.md.
+func selectPrivatePermissions(kept, inherited model.Attributes, missing protocol.AttributeMask) model.Attributes {
 	restrictedKept, restrictedInherited := kept, inherited
 	if missing&protocol.SetMode != 0 {
 		restrictedKept.RestrictMode(inherited)

@@ -29,6 +29,10 @@ func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request
 	if txn.ClusterVersion != 1 { // version 1 sent no Correction
 		metadata.WriteTime = request.WriteTime
 	}
+	if txn.ClusterVersion >= 4 {
+		age := request.StoreTime - request.WriteTime - int64(namespace.WriteTimeResolution)
+		metadata.VisibleTime = txn.Time - max(0, age)
+	}
 	// A marker without permissions is copied as it is when its directory moves.
 	marker.Stat.Attributes = request.Attributes
 	marker.NeedsMetadata = request.Mode == keytable.ImportListed || request.Missing&protocol.SetPermissions != 0 || request.HasSkippedPermissions
@@ -75,6 +79,7 @@ func applyMarkerAttributes(txn *statemachine.Txn, marker *namespace.Metadata) {
 			current.GetPermissions() != previous.Attributes.GetPermissions() {
 			permissionsCorrected.Send(txn, previous.Inode.Home(), &namespace.Correction{
 				Directory: previous.Inode, Previous: previous.Attributes, Current: current, WriteTime: marker.WriteTime,
+				VisibleTime: marker.VisibleTime,
 			})
 		}
 		entry.Stat.ChangeTime = txn.Time
@@ -103,9 +108,12 @@ func applyCorrection(txn *statemachine.Txn, correction *namespace.Correction) {
 		return visitCount < maxCorrectionVisits || txn.ClusterVersion >= 3
 	})
 	for _, entry := range entries {
-		stat := &entry.Stat
+		stat, previous := &entry.Stat, entry.Stat.Attributes
 		if entry.Sync.Host != "" || !correction.CorrectPermissions(stat.Kind, &stat.Attributes) {
 			continue
+		}
+		if stat.ChangeTime < correction.VisibleTime {
+			stat.Attributes = selectPrivatePermissions(previous, stat.Attributes, protocol.SetPermissions)
 		}
 		if namespace.PutEntry(txn, entry); entry.IsDirectory() {
 			txn.Emit(namespace.DirectoryChanged{Inode: stat.Inode})

@@ -213,6 +213,8 @@ type Metadata struct {
 	IsReplica bool
 	// Skipped is that of the import of a marker.
 	Skipped *keytable.SkippedVersions
+	// VisibleTime is the Correction.VisibleTime of an imported marker.
+	VisibleTime int64
 }
 
 // DirectoryPage asks for up to Limit directories with ids above After.

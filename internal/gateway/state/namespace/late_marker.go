@@ -28,6 +28,9 @@ type Correction struct {
 	WriteTime int64
 	// ApplyTime is when the correction reached Directory.
 	ApplyTime int64
+	// VisibleTime is when the marker certainly existed, on the clock of the commands. A key that was imported earlier
+	// can be older than the marker, so the correction must not expose it.
+	VisibleTime int64
 }
 
 // CorrectPermissions reports whether it changed attributes, which belong to an inode of kind.
