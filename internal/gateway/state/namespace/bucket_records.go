@@ -71,6 +71,8 @@ type EntrySync struct {
 	HasMovedPredecessor bool
 	// ReplacedPermissions are those of the file that had the name before, until the inode is exported to that key.
 	ReplacedPermissions *model.Attributes
+	// IsFromEvent means, in an entry that needs metadata, that only an event has described Source. See unverified.go.
+	IsFromEvent bool
 }
 
 // PermissionChange selects the permissions that file programs have set, the last one at Time.
@@ -215,6 +217,8 @@ type Metadata struct {
 	Skipped *keytable.SkippedVersions
 	// VisibleTime is the Correction.VisibleTime of an imported marker.
 	VisibleTime int64
+	// IsFirstVersion replaces Kind and Attributes. It says that a listing shows no version below that of the entry.
+	IsFirstVersion bool
 }
 
 // DirectoryPage asks for up to Limit directories with ids above After.
