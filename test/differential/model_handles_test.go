@@ -220,6 +220,10 @@ func (m *model) advanceHandle(h *handle) {
 		h.hasUnreadBase = h.hasUnreadBase || h.expectsEmpty && h.wasEmptied
 		m.resetHandle(h)
 	}
+	if h.written != 0 && !m.canMergeWithNewer(h) {
+		h.advanceTime = m.time
+		return
+	}
 	for _, newer := range h.file.revisions[h.base+1:] {
 		// The handle must advance, but it must not drop a change that raced with its own.
 		m.rejectIf(h.isResized || newer.isResized || newer.written&h.written != 0)
@@ -230,6 +234,21 @@ func (m *model) advanceHandle(h *handle) {
 	}
 	h.advanceTime = m.time
 	h.file.markOptionalPreviews()
+}
+
+// canMergeWithNewer reports whether the revisions after the base of h are all appends, or all lock holders' writes.
+func (m *model) canMergeWithNewer(h *handle) bool {
+	hasEdit, hasUnlockedSave, mayHaveUnlockedSave := false, false, false
+	previous := h.getBaseContent()
+	for _, newer := range h.file.revisions[h.base+1:] {
+		hasEdit = hasEdit || newer.written&makeCells(0, len(previous)) != 0
+		hasUnlockedSave = hasUnlockedSave || !newer.mayBeLocked && newer.written != 0
+		mayHaveUnlockedSave = mayHaveUnlockedSave || newer.mayBeUnlocked
+		m.rejectIf(newer.isMapped && previous != "") // Do the unchanged bytes of its pages count as written?
+		previous = newer.content
+	}
+	m.rejectIf(hasEdit && mayHaveUnlockedSave && !hasUnlockedSave) // Was its writer a lock holder?
+	return !hasEdit || !hasUnlockedSave
 }
 
 func (m *model) readHandle(h *handle) prediction {
@@ -463,7 +482,7 @@ func (m *model) loseToSave(h *handle) {
 	m.rejectIf(h.isInRewrite && h.flags&unix.O_APPEND != 0) // Have its appends been saved before?
 	// Does an edit of a removed file lose to writes that a truncation has removed?
 	m.rejectIf(h.file.remover != nil && h.file.revisions[len(h.file.revisions)-1].isShortened)
-	h.hasLostEdit = !h.isInRewrite && !h.isRemovedByOtherHost() && (h.file.remover == nil || h.written != 0)
+	h.hasLostEdit = !h.isInRewrite && !h.isRemovedByOtherHost()
 	m.saveToCopy(h)
 }
 
