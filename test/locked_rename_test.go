@@ -154,14 +154,14 @@ func TestLockedRenameReplacesANeverSavedFileAfterAPut(t *testing.T) {
 }
 
 func TestLoserOfALockedRenameDoesNotReachAPrivateWinner(t *testing.T) {
+	skipUnlessRoot(t)
 	f := useSharedCluster(t)
-	f.hosts[1].runScript("umask 077; printf base > doc; chown 1234 doc")
+	f.hosts[1].runScript("chmod 777 .; umask 077; printf base > doc; chown 1234 doc")
 	f.waitForObject("doc", "base")
-	file := f.createLockedFile("tmp")
+	loser := f.startSuspendedScript(formatLockedRead(
+		`printf new > tmp; exec 3<> tmp; flock 3; suspend; mv -f tmp doc; flock -u 3`))
 	f.importObject("doc", "secret")
-	require.NoError(t, errors.Join(f.hosts[0].Rename("tmp", "doc"), file.Unlock(exclusiveFlock)))
-	require.ErrorIs(t, file.Lock(exclusiveFlock), syscall.EIO)
-	requireHandleContent(t, file, "new")
+	require.Equal(t, "refused new", finishLockedRead(t, loser))
 	f.hosts[1].runScript(`test "$(stat -c %u:%a doc)" = 1234:600`)
 }
 

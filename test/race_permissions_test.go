@@ -1,11 +1,7 @@
 package test
 
 import (
-	"os"
-	"syscall"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 )
@@ -35,14 +31,4 @@ func TestPutThatBeatsAnotherFileKeepsThePermissionsOfTheFileThatItReplaced(t *te
 			f.waitForOutput(f.hosts[0], "cat d/doc; stat -c ' %u:%a' d/doc", "secret 0:600")
 		})
 	}
-}
-
-func TestRenameThatLosesInAnotherDirectoryShowsItsReadersNoWinner(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].runScript("mkdir -m 700 private; printf public > tmp")
-	reader := f.hosts[1].openFile("tmp", os.O_RDONLY)
-	f.importObject("private/doc", "secret")
-	require.NoError(t, f.hosts[0].Rename("tmp", "private/doc"))
-	require.ErrorIs(t, reader.Lock(exclusiveFlock), syscall.EIO)
-	requireHandleContent(t, reader, "public")
 }

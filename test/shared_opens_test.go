@@ -56,6 +56,30 @@ run_second("require_equal(os.pread(descriptor, 9, 0), b'BSAA'); os.pwrite(descri
 os.fsync(first)
 require_equal([read_file(remote + "claim"), list_names()], [b"BSTA", ["claim", "lock"]])`,
 
+	"OpenJoinsAHandleAcrossAnotherHostsEdit": `
+write_file(path, b"AAAA")
+first = os.open(path, os.O_RDWR)
+os.pread(first, 9, 0)
+write_file(remote + "claim", b"B", 0)
+run_second("descriptor = os.open(path, os.O_RDWR)")
+os.pwrite(first, b"S", 1)
+run_second("require_equal(os.pread(descriptor, 9, 0), b'BSAA'); os.pwrite(descriptor, b'T', 2); os.fsync(descriptor)")
+os.fsync(first)
+require_equal([read_file(remote + "claim"), list_names()], [b"BSTA", ["claim"]])`,
+
+	"UnlockEndsTheTruncationOfAnEmptyFile": `
+write_file(local + "saved", b"")
+for name in ("saved", "created"):
+    lock = lock_other_file()
+    queue = os.open(local + name, os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+    fcntl.flock(lock, fcntl.LOCK_UN)
+    write_file(remote + name, b"other", 0)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    os.pwrite(queue, b"O", 0)
+    fcntl.flock(lock, fcntl.LOCK_UN)
+    require_equal(read_file(remote + name), b"Other")
+require_equal(list_names(), ["created", "lock", "saved"])`,
+
 	"OtherHostsSeeWholeSaves": `
 write_file(path, b"old content")
 writer = os.open(path, os.O_WRONLY | os.O_TRUNC)

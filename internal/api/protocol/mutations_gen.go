@@ -1383,8 +1383,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 45
-	o = append(o, 0xdc, 0x0, 0x2d)
+	// array header, size 46
+	o = append(o, 0xdc, 0x0, 0x2e)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1543,6 +1543,7 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.DraftID)
 	o = msgp.AppendBool(o, z.Stage)
 	o = msgp.AppendBool(o, z.OnlyRetains)
+	o = msgp.AppendUint64(o, z.TruncationID)
 	return
 }
 
@@ -2073,6 +2074,14 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TruncationID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TruncationID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2139,15 +2148,15 @@ func (z *SaveRequest) Msgsize() (s int) {
 	for za0003 := range z.GuardFiles {
 		s += z.GuardFiles[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -2185,6 +2194,19 @@ func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "SavedRevision")
 		return
+	}
+	if z.Truncation == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Truncation.ID)
+		o, err = z.Truncation.Base.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Truncation", "Base")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Truncation.RetainedSize)
 	}
 	return
 }
@@ -2312,6 +2334,59 @@ func (z *SetAttributesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Truncation = nil
+		} else {
+			if z.Truncation == nil {
+				z.Truncation = new(UnsavedTruncation)
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Truncation")
+				return
+			}
+			for zb0005 > 0 {
+				z.Truncation.ID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Truncation", "ID")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				bts, err = z.Truncation.Base.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Truncation", "Base")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Truncation.RetainedSize, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Truncation", "RetainedSize")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2339,5 +2414,76 @@ func (z *SetAttributesRequest) Msgsize() (s int) {
 		s += msgp.Uint64Size
 	}
 	s += msgp.BoolSize + z.SavedRevision.Msgsize()
+	if z.Truncation == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + z.Truncation.Base.Msgsize() + msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UnsavedTruncation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.ID)
+	o, err = z.Base.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Base")
+		return
+	}
+	o = msgp.AppendUint64(o, z.RetainedSize)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UnsavedTruncation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Base.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Base")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RetainedSize, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetainedSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UnsavedTruncation) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Base.Msgsize() + msgp.Uint64Size
 	return
 }

@@ -1,6 +1,7 @@
 package handle
 
 import (
+	"cmp"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -11,6 +12,9 @@ import (
 type deferredAttributes struct {
 	mask   protocol.AttributeMask
 	values model.Attributes
+	// pendingMask selects the values that a gateway keeps until the save of truncationID. The save does not carry them.
+	pendingMask  protocol.AttributeMask
+	truncationID uint64
 	// changes has one element for each name. It is replaced, never modified.
 	changes []protocol.AttributeChange
 }
@@ -89,4 +93,21 @@ func (h *Handle) TakeModifyTime() int64 {
 		h.kind = Unchanged
 	}
 	return h.modifyTime
+}
+
+// DescribeTruncation returns the unsaved truncation of h, or nil if no save can publish one. newID becomes its ID unless
+// RecordPendingPermissions has recorded another.
+func (h *Handle) DescribeTruncation(newID uint64) *protocol.UnsavedTruncation {
+	if !h.IsTruncated() || !h.IsAttached() || h.isUnfinished || h.failure != nil {
+		return nil
+	}
+	id := cmp.Or(h.deferred.truncationID, newID)
+	return &protocol.UnsavedTruncation{ID: id, Base: h.base.Stat.Revision, RetainedSize: h.retained}
+}
+
+// RecordPendingPermissions is RecordAttributes for a request with the result of DescribeTruncation.
+func (h *Handle) RecordPendingPermissions(request *protocol.SetAttributesRequest) {
+	h.RecordAttributes(request)
+	h.deferred.pendingMask |= request.Mask & protocol.SetPermissions
+	h.deferred.truncationID = request.Truncation.ID
 }

@@ -172,7 +172,7 @@ func (h *Handle) Describe(newest *model.Stat) model.Stat {
 	if h.copy != nil && h.copy.Inode != 0 {
 		stat.Attributes = h.base.Stat.Attributes
 	}
-	h.deferred.mask.Copy(&stat.Attributes, &h.deferred.values)
+	(h.deferred.mask | h.deferred.pendingMask).Copy(&stat.Attributes, &h.deferred.values)
 	if shown.kind != Unchanged || stat.Revision != h.base.Stat.Revision || h.copy != nil {
 		stat.Attributes.ModifyTime = shown.modifyTime
 	}

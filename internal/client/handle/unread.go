@@ -200,6 +200,14 @@ func (h *Handle) markRead(read Read) {
 // records of other holders, but still no object write.
 func (h *Handle) ForgetTruncation() { h.origin, h.expectsEmpty = min(h.origin, originCreation), false }
 
+// FinishEmptyRewrite is the save, at an unlock, of a truncation that has removed nothing and so needs no request.
+func (h *Handle) FinishEmptyRewrite() {
+	if h.IsEmptied() && !h.IsTruncated() {
+		h.isRewriting = false
+		h.ForgetTruncation()
+	}
+}
+
 // HasRead reports whether RecordRead has been called.
 func (h *Handle) HasRead() bool { return h.hasRead }
 

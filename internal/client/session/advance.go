@@ -142,7 +142,7 @@ func (h *openHandle) advanceFrom(ctx context.Context, known *model.Snapshot, adv
 	if known == nil || known.Stat.Revision < file.newest.Revision {
 		return h.advanceToNewest(ctx, advance)
 	}
-	return h.advanceTo(known, advance)
+	return h.advanceTo(ctx, known, advance)
 }
 
 // advanceToNewest asks a gateway for the newest revision, and advances h if it may. It requires the turn.
@@ -151,7 +151,7 @@ func (h *openHandle) advanceToNewest(ctx context.Context, advance handle.Advance
 	checksBucket := s.config.Strict && advance.Cause != handle.ByMerge
 	newer, err := h.fetchNewer(ctx, advance, checksBucket)
 	if newer != nil {
-		err = h.advanceTo(newer, advance)
+		err = h.advanceTo(ctx, newer, advance)
 	}
 	if err == nil && checksBucket {
 		err = s.awaitExport(ctx, h.inode.Ref)
@@ -185,9 +185,13 @@ func (h *openHandle) fetchNewer(
 }
 
 // advanceTo moves h to newer if the rules permit that, and no write of it would hide a change. It requires the turn.
-func (h *openHandle) advanceTo(newer *model.Snapshot, advance handle.Advance) error {
+func (h *openHandle) advanceTo(ctx context.Context, newer *model.Snapshot, advance handle.Advance) error {
 	if !h.CanAdvanceTo(&newer.Stat, advance) {
 		return nil
+	}
+	isPermitted, err := h.checkAccess(ctx, &newer.Stat)
+	if !isPermitted {
+		return err
 	}
 	base := *h.Base()
 	for _, overlap := range append(h.ListOverlaps(newer), h.listStoredPageOverlaps(newer)...) {
@@ -253,11 +257,15 @@ func (h *openHandle) followAppends() {
 	if newer != nil && h.CanAdvanceTo(&newer.Stat, byAppend) {
 		err = s.awaitExport(ctx, file.Ref)
 	}
+	isPermitted := false
+	if err == nil && newer != nil && h.CanAdvanceTo(&newer.Stat, byAppend) {
+		isPermitted, err = h.checkAccess(ctx, &newer.Stat)
+	}
 	if err != nil {
 		file.checkTime = clock.Now() + refreshTimeout
 		return
 	}
-	if newer != nil && !h.turn.isTaken { // The call that has the turn can have chosen an offset.
+	if isPermitted && !h.turn.isTaken { // The call that has the turn can have chosen an offset.
 		h.changeContent(func() bool { return h.AdvanceTo(newer, byAppend) })
 	}
 	h.previewWriters()
@@ -315,6 +323,7 @@ func (h *openHandle) followSave(saved *handle.Saved, relatives []ActorID, isImpl
 	for _, other := range slices.Clone(h.inode.writers) {
 		switch {
 		case other == h || !slices.Contains(relatives, other.opener):
+		case other.opener != h.opener && other.needsAccessCheck(&saved.Snapshot.Stat):
 		case isImplicit && other.CouldMixWith(&saved.Snapshot.Stat):
 			h.saving.postponedRelatives = relatives
 		default:

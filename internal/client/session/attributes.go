@@ -2,6 +2,8 @@ package session
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
@@ -45,8 +47,47 @@ func (h *openHandle) fetchExtendedAttributes() ([]model.ExtendedAttribute, error
 func (s *Session) SetAttributes(caller Caller, request *protocol.SetAttributesRequest) (model.Stat, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stat, err := s.setAttributes(s.remote.NewCallContext(), caller, request)
+	ctx := s.remote.NewCallContext()
+	if h := s.findTruncator(caller, request); h != nil && h.beginTurn(ctx) == nil {
+		defer h.turn.release()
+		stat, err := h.setFileAttributes(ctx, caller, request)
+		return stat, s.finishCall(caller, err)
+	}
+	stat, err := s.setAttributes(ctx, caller, request)
 	return stat, s.finishCall(caller, err)
+}
+
+// findTruncator returns a handle with an unsaved truncation that precedes request, if that changes permissions. Only the
+// truncations of the caller and its ancestors are known to. It can release the mutex.
+func (s *Session) findTruncator(caller Caller, request *protocol.SetAttributesRequest) *openHandle {
+	file := s.inodes[request.File.Inode]
+	if file == nil || request.Mask&protocol.SetPermissions == 0 {
+		return nil
+	}
+	for _, h := range file.listWriters(func(h *openHandle) bool { return h.DescribeTruncation(0) != nil }) {
+		lineage := s.listLineage(caller.Actor)
+		isRelative := func(id ActorID) bool { return slices.Contains(lineage, id) }
+		if s.config.SharesOpens || isRelative(h.opener) || slices.ContainsFunc(h.listAuthors(), isRelative) {
+			return h
+		}
+	}
+	return nil
+}
+
+// setFileAttributes is setAttributes that gives no user access to the bytes that h has truncated. It requires the turn.
+func (h *openHandle) setFileAttributes(
+	ctx context.Context, caller Caller, request *protocol.SetAttributesRequest,
+) (model.Stat, error) {
+	request.Truncation = nil
+	if request.Mask&protocol.SetPermissions != 0 {
+		request.Truncation = h.DescribeTruncation(rand.Uint64() | 1)
+	}
+	stat, err := h.session.setAttributes(ctx, caller, request)
+	if request.Truncation != nil && (err == nil && stat.Inode == request.File.Inode || remote.IsGone(err)) {
+		h.RecordPendingPermissions(request)
+		h.notifyChange()
+	}
+	return stat, err
 }
 
 func (s *Session) setAttributes(
@@ -59,7 +100,11 @@ func (s *Session) setAttributes(
 	}
 	file := s.inodes[request.File.Inode]
 	if file != nil && ignoreGone(err) == nil {
-		file.recordAttributes(request)
+		applied := *request
+		if err == nil && request.Truncation != nil {
+			protocol.SetPermissions.Copy(&applied.Attributes, &reply.Snapshot.Stat.Attributes)
+		}
+		file.recordAttributes(&applied)
 		if err != nil && request.Extended == nil { // An open file without a name has its attributes on this host only.
 			return file.addVisibleChanges(file.newest), nil
 		}
@@ -106,7 +151,7 @@ func (f *File) SetAttributes(caller Caller, request *protocol.SetAttributesReque
 	ctx := s.remote.NewCallContext()
 	request.File = h.inode.Ref
 	var err error
-	if h.isLocal() || h.Copy() == nil && !h.HasWrites() && h.GetSavedRevision() == 0 {
+	if h.isLocal() || h.Copy() == nil && !h.HasWrites() && !h.IsTruncated() && h.GetSavedRevision() == 0 {
 		_, err = s.setAttributes(ctx, caller, request)
 	} else if err = h.beginTurn(ctx); err == nil {
 		err = h.setOwnAttributes(ctx, caller, request)
@@ -140,7 +185,7 @@ func (h *openHandle) setOwnAttributes(
 	if !h.HasWrites() {
 		request.SavedRevision = h.GetSavedRevision()
 	}
-	stat, err := s.setAttributes(ctx, caller, request)
+	stat, err := h.setFileAttributes(ctx, caller, request)
 	if err == nil && stat.Inode != request.File.Inode {
 		h.DeferAttributes(request)
 	}

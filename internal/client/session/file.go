@@ -59,6 +59,7 @@ type openHandle struct {
 
 	// turn serializes changes, saves and advances. Reads do not take it.
 	turn    turn
+	access  accessState
 	authors authors
 	writing writeState
 	saving  saveState

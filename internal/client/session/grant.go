@@ -19,6 +19,8 @@ var (
 		"the file was renamed or removed while the host had no contact with the gateways: open it again")
 	errFileReplaced = status.Errorf(status.DataLoss,
 		"the file was deleted, and this descriptor has no access to the new file with its name: open it again")
+	errAccessLost = status.Errorf(status.DataLoss,
+		"an object write has replaced the content of the file, and the opener of this descriptor has no access to that")
 	errNameLost = status.Errorf(status.DataLoss,
 		"the file has lost its name without an unlink, so its lock would exclude no user of that name: open it again")
 	errNameSeparated = status.Errorf(status.DataLoss, "an object write or delete has separated a hard link, "+
@@ -122,7 +124,13 @@ func (h *openHandle) checkGrant(ctx context.Context, reply *protocol.FileReply, 
 		return errNameLost
 	case !isNameless && !wasLocked && h.IsExcludedFrom(stat):
 		return errFileReplaced
-	case stat.SeparationCount <= h.separationCount:
+	case !isNameless && !wasLocked && !s.config.SharesOpens: // No lock advances a shared handle across an import.
+		isPermitted, err := h.checkAccess(ctx, stat)
+		if !isPermitted {
+			return cmp.Or(err, errAccessLost)
+		}
+	}
+	if stat.SeparationCount <= h.separationCount {
 		return nil
 	}
 	entry, err := s.lookupName(ctx, h.openLocation, remote.LookupOptions{})

@@ -268,7 +268,7 @@ func (s *Session) openCreated(start openStart, reply *protocol.FileReply, option
 	opened := h.addFile(start, options)
 	s.dirty.add(h)
 	if options.Truncate {
-		h.BeginRewrite(stat.Attributes.ModifyTime)
+		h.resize(0, 0, func(uint64, int64) { h.BeginRewrite(stat.Attributes.ModifyTime) })
 	}
 	if options.Exclusive {
 		h.claimName()
@@ -306,6 +306,11 @@ func (s *Session) addHandle(file *inode, content *handle.Handle, start openStart
 		opener: start.caller.Actor, user: start.caller.User, openTime: clock.Now(),
 		openLocation: start.location, lockSequence: start.lockSequence,
 	}
+	stat := &content.Base().Stat
+	h.access = accessState{
+		opener: Opener{start.caller, h.openTime}, location: file.Ref.Location,
+		permissions: stat.Attributes.GetPermissions(), importRevision: stat.ImportRevision,
+	}
 	if start.location == file.Ref.Location {
 		h.separationCount = content.Base().Stat.SeparationCount
 	}
@@ -322,6 +327,10 @@ func (h *openHandle) addFile(start openStart, options *OpenOptions) *File {
 	}
 	if options.Write {
 		h.MakeWritable()
+		h.access.access |= model.AccessWrite
+	}
+	if !options.WriteOnly {
+		h.access.access |= model.AccessRead
 	}
 	if opened.isWritable && h.lease == nil {
 		h.lease, h.user = start.lease, start.caller.User
@@ -361,6 +370,7 @@ func (s *Session) removeHandle(h *openHandle) {
 	delete(opener.unwarned, h)
 	delete(opener.readers, h)
 	delete(s.unwarned, h)
+	delete(s.emptied, h)
 	s.dropUnusedActor(h.opener)
 	s.dropUnusedInode(file)
 }

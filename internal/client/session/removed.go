@@ -141,7 +141,7 @@ func (h *openHandle) saveLocally(ctx context.Context, options *saveOptions) erro
 	isLocked, relatives := h.isUnderLock(), h.listRelatives(options)
 	last := file.findLastRevision()
 	if last != nil && (h.Kind() == handle.Appended || isLocked && h.HasWrites() || h.IsBare() && h.IsNeverSaved()) {
-		_ = h.advanceTo(last, handle.Advance{Cause: handle.ByMerge}) // After an error, h loses.
+		_ = h.advanceTo(ctx, last, handle.Advance{Cause: handle.ByMerge}) // After an error, h loses.
 	}
 	if !h.beginSave(publishMode) {
 		return nil

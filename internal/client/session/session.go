@@ -32,6 +32,8 @@ type Caller struct {
 	// LockOwner is the model.Lock.Owner of the caller's POSIX locks, or 0 if the call does not name it.
 	LockOwner uint64
 	User      model.User
+	// Group is the primary group. Only an AccessCheck uses it.
+	Group uint32
 }
 
 // Config holds the settings of a Session.
@@ -65,11 +67,12 @@ type FrontEnd interface {
 
 // Session is one host. It is safe for concurrent use.
 type Session struct {
-	config   Config
-	remote   *remote.Client
-	frontEnd FrontEnd
-	registry ClaimRegistry
-	reads    *reads.Table
+	config      Config
+	remote      *remote.Client
+	frontEnd    FrontEnd
+	registry    ClaimRegistry
+	accessCheck AccessCheck
+	reads       *reads.Table
 
 	mutex sync.Mutex
 	// inodes, actors and tasks have an entry only while it has an open handle or a lock.
@@ -90,6 +93,8 @@ type Session struct {
 	closing map[*openHandle]uint64
 	// unwarned holds the shared handles whose OnChange has not been called for a lock.
 	unwarned set[*openHandle]
+	// emptied holds the shared handles that have been truncated to 0 since the last unlock.
+	emptied set[*openHandle]
 	// exclusiveCreators holds the handles whose file was created with O_EXCL, and loses its name with the lease.
 	exclusiveCreators set[*openHandle]
 	lostClaims        []lostClaim

@@ -148,7 +148,7 @@ func (h *openHandle) rebaseLockedWrites(ctx context.Context, request *protocol.S
 	}
 	advance := handle.Advance{Cause: handle.ByMerge}
 	newer, _ := h.fetchNewer(ctx, advance, false) // After an error the writes become a conflict copy.
-	if newer == nil || newer.Stat.UnmergeableRevision > request.Base || h.advanceTo(newer, advance) != nil {
+	if newer == nil || newer.Stat.UnmergeableRevision > request.Base || h.advanceTo(ctx, newer, advance) != nil {
 		return false
 	}
 	return h.Base().Stat.Revision > request.Base

@@ -100,6 +100,10 @@ func (h *openHandle) hasLostChanges() bool { return h.Failure() != nil && h.auth
 // saveDrafts fails at once if an outcome is unknown, and otherwise tries each. If the last has applied unlock, which
 // may be nil, it sets isUnlocked in r.save.
 func (r *lockRelease) saveDrafts(ctx context.Context, unlock *protocol.LockRequest) error {
+	for h := range r.session.emptied {
+		h.FinishEmptyRewrite()
+	}
+	clear(r.session.emptied)
 	for ; len(r.drafts) > 0; r.drafts = r.drafts[1:] {
 		draft := r.drafts[0]
 		h := draft.handle

@@ -195,6 +195,9 @@ func (h *openHandle) resize(truncator ActorID, size uint64, apply func(size uint
 		h.freezePreviews()
 	}
 	apply(size, getWallTime())
+	if size == 0 && h.session.config.SharesOpens {
+		h.session.emptied.add(h)
+	}
 	for _, other := range h.inode.writers {
 		if other == h || truncator == 0 {
 			continue

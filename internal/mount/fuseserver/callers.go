@@ -25,7 +25,7 @@ func getThread(header *fuse.InHeader) caller.Thread { return caller.Thread(heade
 func newCaller(header *fuse.InHeader, lockOwner uint64) session.Caller {
 	return session.Caller{
 		Actor: session.ActorID(getThread(header).GetProcess()), Task: session.TaskID(header.Pid),
-		LockOwner: lockOwner, User: model.MakeUser(header.Uid),
+		LockOwner: lockOwner, User: model.MakeUser(header.Uid), Group: header.Gid,
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -77,6 +79,20 @@ func (s *server) checkOpenAccess(input *fuse.OpenIn, target *nodeView, attribute
 		mask = fuse.X_OK
 	}
 	return s.checkAccess(&input.InHeader, attributes, mask)
+}
+
+// checkOpenerAccess is the session.AccessCheck. An opener that has ended has only its user and its primary group.
+func (s *server) checkOpenerAccess(opener session.Opener, stat *model.Stat, access uint32) bool {
+	header := &fuse.InHeader{}
+	header.Uid, header.Gid = uint32(opener.User)-1, opener.Group
+	process := caller.Thread(opener.Actor)
+	if process.IsRunning() && process.GetStartTime() <= opener.OpenTime {
+		header.Pid = uint32(process)
+	}
+	if stat.Kind == model.KindDirectory && s.isCapable(header, unix.CAP_DAC_READ_SEARCH, stat.Attributes) {
+		return true
+	}
+	return s.checkAccess(header, stat.Attributes, access) == nil
 }
 
 // getRequiredOwner returns the user who must own the entry at location if the caller of header takes it from the

@@ -100,6 +100,7 @@ func Serve(ctx context.Context, device *fusedev.Device, host *session.Session, c
 	}
 	s.addRoot(s.remote.Root().Location, s.remote.GetInitialRootStat())
 	s.remote.SetDirectoryObserver(s)
+	host.SetAccessCheck(s.checkOpenerAccess)
 	withVersions := versionsfs.Wrap(s, versionsfs.Config{
 		Gateway:         s.remote,
 		GetDirectory:    func(id uint64) model.InodeID { return s.makeLocation(id, "").Directory },

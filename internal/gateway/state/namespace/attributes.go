@@ -50,6 +50,10 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 			return nil, err
 		}
 	}
+	if txn.ClusterVersion < 4 || outcome == protocol.OutcomeConflict {
+		request.Truncation = nil
+	}
+	entry.updatePendingPermissions(request)
 	entry.recordPermissionChange(txn, request)
 	if request.ClearsPrivileges {
 		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, model.ClearPrivileges(entry.Stat.Attributes.Mode)

@@ -51,11 +51,6 @@ func installLosingFile(txn *statemachine.Txn, directory *Directory, rename *Pend
 	if !isLink {
 		entry.yieldToWinner(txn, directory, donor)
 	}
-	// The target's directory can have denied the winner to the users of the inode's open handles.
-	if txn.ClusterVersion >= 4 && rename.Command.Request.Source.Directory != directory.ID {
-		entry.Stat.CreationRevision = entry.Stat.Revision
-		PutEntry(txn, entry)
-	}
 	decideRename(txn, rename, newResult(protocol.OutcomeConflict, entry))
 	if isLink {
 		renameLost.Send(txn, txn.Shard, &LostRename{File: entry.GetRef(), Winner: *donor})
@@ -92,7 +87,6 @@ func unlinkWinner(txn *statemachine.Txn, directory *Directory, rename *PendingRe
 func (e *Entry) takeContent(txn *statemachine.Txn, donor *Entry) {
 	addRevision(txn, e, 0, slices.Clone(donor.Extents), donor.Stat.Size)
 	setExtents(txn, donor, nil)
-	e.ExcludeOlderHandles(txn, donor.Stat.Attributes)
 	stat := &e.Stat
 	stat.AppendBase, stat.ImportRevision, stat.CopyFloor = stat.Revision, stat.Revision, 0
 	stat.Attributes, stat.PermissionSource, stat.ImportIndex = donor.Stat.Attributes, donor.Stat.PermissionSource, donor.Stat.ImportIndex

@@ -95,6 +95,8 @@ type Entry struct {
 	SaveTime *model.ShardTime
 	// MovedImport is the version of the last import, from when the inode leaves that name until no byte of it remains.
 	MovedImport *model.ObjectRef
+	// PendingPermissions is nil unless a change of permissions waits for a save. See pending_permissions.go.
+	PendingPermissions *PendingPermissions
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

@@ -358,8 +358,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 34
-	o = append(o, 0xdc, 0x0, 0x22)
+	// array header, size 35
+	o = append(o, 0xdc, 0x0, 0x23)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -554,6 +554,15 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.MovedImport.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "MovedImport")
+			return
+		}
+	}
+	if z.PendingPermissions == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.PendingPermissions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingPermissions")
 			return
 		}
 	}
@@ -1092,6 +1101,25 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.PendingPermissions = nil
+		} else {
+			if z.PendingPermissions == nil {
+				z.PendingPermissions = new(PendingPermissions)
+			}
+			bts, err = z.PendingPermissions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingPermissions")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1182,6 +1210,11 @@ func (z *Entry) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.MovedImport.Msgsize()
+	}
+	if z.PendingPermissions == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PendingPermissions.Msgsize()
 	}
 	return
 }

@@ -270,6 +270,9 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	if !entry.excludesWriter(&command.Origin) {
 		entry.applyExtendedChanges(txn, request)
 	}
+	entry.settlePendingPermissions(txn, retained, func(pending *PendingPermissions) bool {
+		return pending.Truncation.ID == request.TruncationID
+	})
 	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
 	if request.ClearsPrivileges {
 		entry.Stat.Attributes.Mode = model.ClearPrivileges(entry.Stat.Attributes.Mode)

@@ -1,0 +1,89 @@
+package test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// truncationPrelude leaves descriptor with an unsaved truncation of doc, which only root may read.
+const truncationPrelude = userPrelude + `
+import subprocess
+
+def describe_file():
+    attributes = os.stat(remote + "doc")
+    return attributes.st_uid, attributes.st_gid, stat.S_IMODE(attributes.st_mode), read_file(remote + "doc")
+
+write_file(local + "doc", b"secret")
+os.chmod(local + "doc", 0o640)
+descriptor = os.open(local + "doc", os.O_WRONLY | os.O_TRUNC)
+`
+
+func TestWiderPermissionsWaitForTheSaveOfATruncation(t *testing.T) {
+	skipUnlessRoot(t)
+	for name, variant := range map[string]struct{ change, expected string }{
+		"fchown":         {`os.fchown(descriptor, 1001, 1001)`, `1001, 1001, 0o640`},
+		"fchmod":         {`os.fchmod(descriptor, 0o644)`, `0, 0, 0o644`},
+		"chown by name":  {`os.chown(local + "doc", 1001, -1)`, `1001, 0, 0o640`},
+		"chgrp by child": {`subprocess.check_call(["chgrp", "1001", local + "doc"])`, `0, 1001, 0o640`},
+		"setuid":         {`os.fchown(descriptor, 1001, 1001); os.fchmod(descriptor, 0o4755)`, `1001, 1001, 0o4755`},
+		"chown of setuid": {
+			`os.fchmod(descriptor, 0o4755); os.fchown(descriptor, 1001, 1001)`, `1001, 1001, 0o755`},
+		"later chmod of another host": {
+			`os.fchown(descriptor, 1002, 0); os.fchmod(descriptor, 0o644); os.chmod(remote + "doc", 0o640)`,
+			`1002, 0, 0o640`},
+		"later chown of another host": {
+			`os.fchmod(descriptor, 0o4755); os.chown(remote + "doc", 1002, 0)`, `1002, 0, 0o755`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			useSharedCluster(t).runPython(truncationPrelude + variant.change + `
+require_equal(call_as_user(lambda: read_file("doc")), errno.EACCES)
+require_equal(call_as_user(lambda: read_file(os.path.relpath(remote + "doc", local))), errno.EACCES)
+require_equal(describe_file()[1:], (0, 0o640, b"secret"))
+os.write(descriptor, b"public")
+os.close(descriptor)
+require_equal(describe_file(), (` + variant.expected + `, b"public"))`)
+		})
+	}
+}
+
+func TestNarrowerModeAppliesBeforeTheSaveOfATruncation(t *testing.T) {
+	skipUnlessRoot(t)
+	useSharedCluster(t).runPython(truncationPrelude + `
+os.fchmod(descriptor, 0o604)
+require_equal([describe_file(), stat.S_IMODE(os.fstat(descriptor).st_mode)], [(0, 0, 0o600, b"secret"), 0o604])
+write_file(local + "doc", b"public")
+require_equal(describe_file(), (0, 0, 0o604, b"public"))`)
+}
+
+func TestPermissionsOfAnUnpublishedTruncationNeverReachTheFile(t *testing.T) {
+	skipUnlessRoot(t)
+	useSharedCluster(t).runPython(truncationPrelude + `
+os.fchown(descriptor, 1001, 1001)
+os.write(descriptor, b"loser")
+write_file(remote + "doc", b"winner")
+os.close(descriptor)
+write_file(local + "doc", b"later")
+require_equal(describe_file(), (0, 0, 0o640, b"later"))`)
+}
+
+func TestNewOwnerOfATruncatedFileGetsNoVersionOfTheOldContent(t *testing.T) {
+	skipUnlessRoot(t)
+	for name, script := range map[string]string{
+		"redirection": `exec 3> doc; chown 1001 doc; suspend; printf public >&3`,
+		"copy":        `printf public > source; chown 1001 source; cp -p source doc; suspend`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := useSharedCluster(t)
+			f.saveVersion("doc", "secret", 0, "600")
+			f.waitForOutput(f.hosts[0], "cat doc", "secret")
+			writer := f.startSuspendedScript(script)
+			f.runTool("sync", f.directory)
+			require.NoError(t, writer.finishScript())
+			f.runTool("sync", f.directory)
+			require.Equal(t, "1001", strings.TrimSpace(f.hosts[1].runScript("stat -c %u doc")))
+			require.Equal(t, []string{"public"}, f.hosts[0].listHistory(1001, "doc"))
+		})
+	}
+}
