@@ -102,7 +102,7 @@ func measureProposals(b *testing.B, commandBytes, clientCount int, thinkTime tim
 					return
 				}
 				start := time.Now()
-				if _, err := leader.SubmitPaced(group, term, command).Wait(b.Context()); !assert.NoError(b, err) {
+				if _, err := leader.Submit(group, term, command, PriorityBackground).Wait(b.Context()); !assert.NoError(b, err) {
 					return
 				}
 				latencies[index-1] = time.Since(start)
@@ -179,7 +179,7 @@ func BenchmarkRestart(b *testing.B) {
 			for range b.N / keysPerFill / clientCount {
 				command := make([]byte, 64*keysPerFill)
 				binary.BigEndian.PutUint64(command, rand.Uint64())
-				_, err := runtime.SubmitPaced(group, term, command).Wait(b.Context())
+				_, err := runtime.Submit(group, term, command, PriorityBackground).Wait(b.Context())
 				assert.NoError(b, err)
 			}
 		})

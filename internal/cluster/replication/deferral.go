@@ -36,13 +36,14 @@ func (r *replica) rankRemotes() {
 }
 
 // allowDeferral applies to the appends of this round. Where the network dominates the time of a
-// commit, an urgent entry goes to one more follower, so that it need not wait for the slowest.
+// commit, an entry that a host awaits goes to one more follower, so that it need not wait for the slowest.
 func (r *replica) allowDeferral(proposals []*Proposal) {
 	count := (len(r.remotes) + 1) / 2
 	isNearby := !slices.ContainsFunc(r.remotes, func(remote *remoteReplica) bool {
 		return remote.rank < count && r.runtime.now > remote.peer.latency.nearbyUntil
 	})
-	if !isNearby && slices.ContainsFunc(proposals, func(proposal *Proposal) bool { return proposal.isUrgent }) {
+	isAwaited := func(proposal *Proposal) bool { return proposal.priority != PriorityBackground }
+	if !isNearby && slices.ContainsFunc(proposals, isAwaited) {
 		count++
 	}
 	r.immediateCount = max(r.immediateCount, count)

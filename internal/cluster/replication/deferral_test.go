@@ -21,7 +21,7 @@ func TestDeferredEntryIsSentOnceItsCommitIsOverdue(t *testing.T) {
 				}
 				return count
 			}
-			leader.SubmitPaced(0, term, make([]byte, 8))
+			leader.Submit(0, term, make([]byte, 8), PriorityBackground)
 			r.proposeQueued()
 			r.processReady()
 			if isDeferred = countDeferred() == 1 && len(r.leadership.proposed) == 1; isDeferred {

@@ -3,10 +3,27 @@ package replication
 import (
 	"sync"
 	"time"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// Priority says how long a proposal may wait on a busy node, to share a round with others.
+type Priority uint8
+
+// The priorities.
+const (
+	// PriorityUrgent starts a round at once. It is for a command whose latency bounds the throughput of its client.
+	PriorityUrgent Priority = iota
+	// PriorityForeground waits until ForegroundInterval after the previous round.
+	PriorityForeground
+	// PriorityBackground waits until backgroundInterval after the previous round.
+	PriorityBackground
 )
 
 const (
-	pacingInterval = 8 * time.Millisecond
+	// ForegroundInterval is the longest delay of a proposal with PriorityForeground.
+	ForegroundInterval = 4 * time.Millisecond
+	backgroundInterval = 8 * time.Millisecond
 	// fullRoundCount commands pay for a round, so they start one at once.
 	fullRoundCount = 16
 	// pacingThreshold is the number of commands in one tick from which a node paces. Only commands
@@ -14,56 +31,68 @@ const (
 	pacingThreshold = 40
 )
 
-// pacer decides when queued proposals enter the log. The frames, the sync and the wake-ups of one
-// round cost far more CPU time than a command does, so a busy node starts only one round of
-// paced proposals in each pacingInterval. An urgent proposal starts a round at once, for all of them.
+var pacingIntervals = [...]time.Duration{PriorityForeground: ForegroundInterval, PriorityBackground: backgroundInterval}
+
+// pacer decides when queued proposals enter the log. The frames, the sync and the wake-ups of one round cost far
+// more CPU time than a command does, so a busy node holds the proposals of all its groups until the first is due.
 type pacer struct {
 	mutex sync.Mutex
 	// replicas lists those with queued proposals.
 	replicas    []*replica
-	hasUrgent   bool
 	queuedCount int
-	// isHolding is set while timer is certain to wake the loop.
-	isHolding bool
+	// interval is the shortest of the queued proposals.
+	interval time.Duration
+	// roundTime is the start of the last round with proposals, or 0 if the node was not busy then.
+	roundTime time.Duration
+	// Invariant: while proposals are queued, timer or a wake-up starts a round by roundTime + interval.
+	timer *time.Timer
 
 	// The remaining fields belong to the loop.
-	timer        *time.Timer
-	releaseTime  time.Duration
 	commandCount int
 	isBusy       bool
 }
 
-func (rt *Runtime) scheduleProposal(r *replica, isFirstOfReplica, isUrgent bool) {
-	p := &rt.pacer
+func (rt *Runtime) scheduleProposal(r *replica, isFirstOfReplica bool, priority Priority) {
+	p, interval := &rt.pacer, pacingIntervals[priority]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if isFirstOfReplica {
 		p.replicas = append(p.replicas, r)
 	}
 	p.queuedCount++
-	isUrgent = isUrgent || p.queuedCount == fullRoundCount
-	if p.hasUrgent = p.hasUrgent || isUrgent; isUrgent || !p.isHolding {
+	if p.queuedCount == fullRoundCount {
+		interval = 0
+	}
+	if p.queuedCount > 1 && interval >= p.interval {
+		return
+	}
+	p.interval = interval
+	remaining := p.roundTime + interval - clock.Now()
+	if interval > 0 && remaining > 0 {
+		p.timer.Reset(remaining)
+	} else {
 		sendWakeup(rt.events.wake)
 	}
 }
 
-// submitDueProposals ends an interval early if a sync is due anyway. That aligns the rounds of the nodes, which then share syncs.
+// submitDueProposals ends an interval early if a sync is due anyway. That aligns the rounds of the nodes, which
+// then share syncs.
 func (rt *Runtime) submitDueProposals() {
 	p := &rt.pacer
-	remaining := p.releaseTime - rt.now
-	isDue := remaining <= 0 || remaining <= pacingInterval/2 && len(rt.readyReplicas) > 0
 	p.mutex.Lock()
-	if !isDue && !p.hasUrgent {
+	remaining := p.roundTime + p.interval - rt.now
+	isDue := p.interval == 0 || remaining <= 0 || remaining <= p.interval/2 && len(rt.readyReplicas) > 0
+	if p.queuedCount == 0 || !isDue {
 		p.mutex.Unlock()
 		return
 	}
 	replicas := p.replicas
-	p.replicas, p.queuedCount, p.hasUrgent, p.isHolding = nil, 0, false, p.isBusy && len(replicas) > 0
-	p.mutex.Unlock()
-	if p.releaseTime = 0; p.isHolding {
-		p.releaseTime = rt.now + pacingInterval
-		p.timer.Reset(pacingInterval)
+	p.replicas, p.queuedCount, p.roundTime = nil, 0, 0
+	if p.isBusy {
+		p.roundTime = rt.now
 	}
+	p.timer.Stop()
+	p.mutex.Unlock()
 	for _, replica := range replicas {
 		replica.proposeQueued()
 	}

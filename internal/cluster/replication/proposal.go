@@ -22,7 +22,7 @@ const (
 type Proposal struct {
 	command  []byte
 	term     uint64
-	isUrgent bool
+	priority Priority
 	result   any
 	err      error
 	done     chan struct{}
@@ -40,17 +40,8 @@ type proposalQueue struct {
 
 // Submit proposes command, and takes ownership of it, without blocking. The command is applied in
 // term or never. Commands that are applied keep the order of their Submit calls.
-func (rt *Runtime) Submit(group GroupID, term uint64, command []byte) *Proposal {
-	return rt.submitProposal(group, &Proposal{command: command, term: term, isUrgent: true})
-}
-
-// SubmitPaced is Submit for a command that may wait a few milliseconds to share a round with others.
-func (rt *Runtime) SubmitPaced(group GroupID, term uint64, command []byte) *Proposal {
-	return rt.submitProposal(group, &Proposal{command: command, term: term})
-}
-
-func (rt *Runtime) submitProposal(group GroupID, proposal *Proposal) *Proposal {
-	proposal.done = make(chan struct{})
+func (rt *Runtime) Submit(group GroupID, term uint64, command []byte, priority Priority) *Proposal {
+	proposal := &Proposal{command: command, term: term, priority: priority, done: make(chan struct{})}
 	r, _, err := rt.getLeaderLease(group, proposal.term)
 	if err == nil {
 		err = r.enqueueProposal(proposal)
@@ -96,7 +87,7 @@ func (r *replica) enqueueProposal(proposal *Proposal) error {
 	}
 	queue.proposals = append(queue.proposals, proposal)
 	queue.byteCount += commandHeaderBytes + len(proposal.command)
-	r.runtime.scheduleProposal(r, len(queue.proposals) == 1, proposal.isUrgent)
+	r.runtime.scheduleProposal(r, len(queue.proposals) == 1, proposal.priority)
 	return nil
 }
 

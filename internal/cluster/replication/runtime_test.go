@@ -36,7 +36,7 @@ func TestSubmittedCommandsKeepTheirOrder(t *testing.T) {
 	countBefore := c.getLocalCount(1, 0)
 	var proposals []*Proposal
 	for range 2000 {
-		proposals = append(proposals, leader.Submit(0, term, make([]byte, 1000)))
+		proposals = append(proposals, leader.Submit(0, term, make([]byte, 1000), PriorityUrgent))
 	}
 	for index, proposal := range proposals {
 		result, err := proposal.Wait(t.Context())
@@ -50,9 +50,9 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	leader, term := c.findLeader(0)
 	require.Equal(t, status.NotLeader, status.GetCode(c.tryAppend(leader, 0, term+1)))
 	require.Equal(t, status.NotLeader, status.GetCode(c.tryRead(leader, 0, term-1)))
-	_, err := leader.Submit(7, term, []byte("unknown group")).Wait(t.Context())
+	_, err := leader.Submit(7, term, []byte("unknown group"), PriorityUrgent).Wait(t.Context())
 	require.Equal(t, status.NotLeader, status.GetCode(err))
-	_, err = leader.Submit(0, term, make([]byte, MaxCommandBytes+1)).Wait(t.Context())
+	_, err = leader.Submit(0, term, make([]byte, MaxCommandBytes+1), PriorityUrgent).Wait(t.Context())
 	require.Equal(t, status.TooLarge, status.GetCode(err))
 	for _, nodes := range [][]NodeID{nil, {0}, {1, 1}, {1 << 32}} {
 		require.Equal(t, status.InvalidArgument, status.GetCode(leader.SetReplicas(t.Context(), 0, nodes)))
@@ -144,7 +144,7 @@ func TestReplicaWithAnApplyBacklogCanBeElected(t *testing.T) {
 			return false
 		}
 		leader, term = c.getRuntime(group.Leader), group.Term
-		leader.Submit(0, term, make([]byte, maxApplyQueueBytes/16))
+		leader.Submit(0, term, make([]byte, maxApplyQueueBytes/16), PriorityUrgent)
 		return !slices.ContainsFunc(c.listNodes(), func(id NodeID) bool {
 			return c.getRuntime(id).getReplicas()[0].applier.queuedBytes.Load() < maxApplyQueueBytes
 		})

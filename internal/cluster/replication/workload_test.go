@@ -81,7 +81,7 @@ func (c *testCluster) tryAppend(runtime *runningNode, group GroupID, term uint64
 	command := make([]byte, 8+rand.IntN(1<<rand.IntN(13)))
 	binary.BigEndian.PutUint64(command, id)
 	countBefore := history.getObservedCount()
-	result, err := runtime.Submit(group, term, command).Wait(ctx)
+	result, err := runtime.Submit(group, term, command, PriorityUrgent).Wait(ctx)
 
 	history.mutex.Lock()
 	defer history.mutex.Unlock()

@@ -79,6 +79,13 @@ func (l *Leader) ShardCount() int { return l.node.ShardCount() }
 
 // Call implements statemachine.Caller. A call to another shard is routed as Node.Call is.
 func (l *Leader) Call(ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
+	return l.CallWithUrgency(ctx, shard, id, request, false)
+}
+
+// CallWithUrgency is Call. With isUrgent, a command for the leader's own shard never waits to share a round.
+func (l *Leader) CallWithUrgency(
+	ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message, isUrgent bool,
+) (wire.Message, error) {
 	if shard != l.Shard {
 		return l.node.Call(ctx, shard, id, request)
 	}
@@ -98,7 +105,7 @@ func (l *Leader) Call(ctx context.Context, shard statemachine.ShardID, id statem
 		if handler.Read != nil {
 			response, err = l.runQuery(ctx, handler, request)
 		} else {
-			response, err = l.runCommand(ctx, id, request)
+			response, err = l.runCommand(ctx, id, request, isUrgent)
 		}
 		if !status.Is(err, status.Pending) {
 			return response, err
@@ -123,8 +130,10 @@ func (l *Leader) runQuery(ctx context.Context, handler *statemachine.Handler, re
 	return response, err
 }
 
-func (l *Leader) runCommand(ctx context.Context, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
-	result, err := l.submitCommand(id, request).Wait(ctx)
+func (l *Leader) runCommand(
+	ctx context.Context, id statemachine.OperationID, request wire.Message, isUrgent bool,
+) (wire.Message, error) {
+	result, err := l.submitCommand(id, request, isUrgent).Wait(ctx)
 	if err == nil {
 		err = l.AwaitReadLeases(ctx)
 	}

@@ -70,7 +70,7 @@ func (m *mailbox) run(ctx context.Context) {
 		}
 	}
 	if hasSkipped {
-		m.leader.submitCommand(statemachine.RetrySkipped.ID, &wire.Empty{})
+		m.leader.submitCommand(statemachine.RetrySkipped.ID, &wire.Empty{}, false)
 	}
 	m.mutex.Lock()
 	for _, position := range positions {
@@ -104,7 +104,7 @@ func (m *mailbox) requestDrain() {
 // command, wait for the next flush.
 func (m *mailbox) drainDirtySets(ctx context.Context) {
 	for hasIDs := m.needsDrain.Swap(false); hasIDs; {
-		result, err := m.leader.submitCommand(statemachine.DrainDirtySets.ID, &wire.Empty{}).Wait(ctx)
+		result, err := m.leader.submitCommand(statemachine.DrainDirtySets.ID, &wire.Empty{}, false).Wait(ctx)
 		if err != nil {
 			m.requestDrain()
 			return
@@ -159,7 +159,7 @@ func (m *mailbox) flushOutboxes() {
 	}
 	m.mutex.Unlock()
 	if len(trims) > 0 {
-		m.leader.submitCommand(statemachine.TrimOutboxes.ID, &statemachine.OutboxPositions{Positions: trims})
+		m.leader.submitCommand(statemachine.TrimOutboxes.ID, &statemachine.OutboxPositions{Positions: trims}, false)
 	}
 }
 

@@ -16,7 +16,7 @@ const (
 	lastPacedOperation  statemachine.OperationID = 399
 )
 
-func isUrgentOperation(id statemachine.OperationID) bool {
+func isForegroundOperation(id statemachine.OperationID) bool {
 	switch id {
 	case statemachine.TrimOutboxes.ID, statemachine.DeliverBatch.ID, statemachine.DrainDirtySets.ID:
 		return false
@@ -24,21 +24,31 @@ func isUrgentOperation(id statemachine.OperationID) bool {
 	return id < firstPacedOperation || id > lastPacedOperation
 }
 
-// submitCommand paces every command that no file operation waits for.
-func (l *Leader) submitCommand(id statemachine.OperationID, request wire.Message) *replication.Proposal {
-	isUrgent := isUrgentOperation(id)
-	if delivery, ok := request.(*statemachine.Delivery); ok {
-		isUrgent = slices.ContainsFunc(delivery.Envelopes, func(envelope statemachine.Envelope) bool { return isUrgentOperation(envelope.ID) })
+// selectPriority puts every command that no file operation waits for in the background.
+func selectPriority(id statemachine.OperationID, request wire.Message) replication.Priority {
+	isForeground := isForegroundOperation(id)
+	delivery, isDelivery := request.(*statemachine.Delivery)
+	if isDelivery {
+		isForeground = slices.ContainsFunc(delivery.Envelopes, func(envelope statemachine.Envelope) bool {
+			return isForegroundOperation(envelope.ID)
+		})
 	}
-	submit := l.node.runtime.SubmitPaced
-	if isUrgent {
-		submit = l.node.runtime.Submit
+	if isForeground {
+		return replication.PriorityForeground
+	}
+	return replication.PriorityBackground
+}
+
+func (l *Leader) submitCommand(id statemachine.OperationID, request wire.Message, isUrgent bool) *replication.Proposal {
+	priority := replication.PriorityUrgent
+	if !isUrgent {
+		priority = selectPriority(id, request)
 	}
 	command := encodeCommand(id, l.ShardCount(), request)
 	var proposal *replication.Proposal
 	l.barrier.addCommand(func(uptime time.Duration) <-chan struct{} {
 		setCommandUptime(command, uptime)
-		proposal = submit(l.Shard, l.Term, command)
+		proposal = l.node.runtime.Submit(l.Shard, l.Term, command, priority)
 		return proposal.Done()
 	})
 	return proposal

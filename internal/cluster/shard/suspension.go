@@ -33,5 +33,5 @@ type RecoveryCaller struct{ *Leader }
 
 // Call implements statemachine.Caller.
 func (c RecoveryCaller) Call(ctx context.Context, _ statemachine.ShardID, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
-	return c.runCommand(ctx, id, request)
+	return c.runCommand(ctx, id, request, false)
 }

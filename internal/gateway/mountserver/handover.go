@@ -56,16 +56,18 @@ func (t *waiterTable) findWaiter(handover *namespace.Handover) *waitingCall {
 
 // grantEarly passes the lock that unlock gives up to its successor, one commit before the log does.
 // If it cannot, that commit grants the lock.
-func (c *call) grantEarly(ctx context.Context, unlock *protocol.LockRequest) {
+func (c *call) grantEarly(ctx context.Context, unlock *protocol.LockRequest) (isGranted bool) {
 	if unlock.Handover != nil {
 		c.endHandover(unlock.Handover.Tag)
 	}
 	leader := c.term.leader
 	handover, err := namespace.PlanHandover.Call(ctx, leader, leader.Shard, c.newLockCommand(unlock))
 	if err != nil || !unlock.ID.IsValidAt(model.ShardTime{Shard: leader.Shard, Term: leader.Term, Uptime: int64(clock.Now())}) {
-		return
+		return false
 	}
-	if waiter := c.term.waiters.findWaiter(handover); waiter != nil {
+	waiter := c.term.waiters.findWaiter(handover)
+	if waiter != nil {
 		waiter.endWait(earlyGrant{&handover.Grant})
 	}
+	return waiter != nil
 }

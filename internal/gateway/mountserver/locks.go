@@ -38,7 +38,7 @@ func (c *call) setLock(ctx context.Context, request *protocol.LockRequest) (*pro
 		m.admission = admitAlways
 	}
 	if request.IsFinal && !request.Cancel && request.Lock.IsEntire(model.LockNone) {
-		c.grantEarly(ctx, request)
+		m.hasGrantedEarly = c.grantEarly(ctx, request)
 	}
 	reply, err := c.runMutation(ctx, m)
 	if err != nil || request.Lock.Mode == model.LockNone {

@@ -39,6 +39,10 @@ type mutation struct {
 	file *model.FileRef
 	// isReadOnly permits the mutation to a read-only host.
 	isReadOnly bool
+	// hasGrantedEarly is set for an unlock whose successor already has the lock.
+	hasGrantedEarly bool
+	// isUrgent is set by runMutation, and exempts the command from the pacing of Raft rounds.
+	isUrgent bool
 	// names are checked in the bucket if their directory is unlisted.
 	names []model.Location
 	// prepare, if not nil, runs before the leases of the directory that changes are recalled.
@@ -60,6 +64,9 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 			return nil, err
 		}
 	}
+	streak := c.streaks.getStreak(id.Epoch)
+	defer streak.endMutation()
+	m.isUrgent = streak.beginMutation(int64(clock.Now())) || c.delaysLockWaiter(m)
 	for {
 		result, err := namespace.FollowRenames(ctx, origin, location, func(statemachine.ShardID) (*namespace.Result, error) {
 			return c.proposeMutation(ctx, m)
@@ -165,7 +172,7 @@ func (c *call) proposeMutation(ctx context.Context, m *mutation) (*namespace.Res
 		// The directory must stay uncacheable until the command has applied or the term has ended.
 		proposalCtx = context.WithoutCancel(ctx)
 	}
-	response, err := c.term.leader.Call(proposalCtx, home, m.operation, m.command)
+	response, err := c.term.leader.CallWithUrgency(proposalCtx, home, m.operation, m.command, m.isUrgent)
 	if err != nil {
 		return nil, err
 	}

@@ -69,6 +69,7 @@ type Server struct {
 	Config
 	terms    shard.TermRegistry[term]
 	calls    callGate
+	streaks  streakTable
 	throttle *load.Throttle
 }
 
