@@ -78,6 +78,8 @@ type handle struct {
 	openTime, advanceTime int
 	// isInRewrite lasts from an open with O_TRUNC until the first save. Any other save is an edit in place.
 	isInRewrite bool
+	// mayHaveEndedRewrite follows a truncation by path of the opener, which can count as a save of the handle.
+	mayHaveEndedRewrite bool
 	// hasLostEdit means that an edit in place has lost to another save, so that each write and save fails.
 	hasLostEdit bool
 	// mayReportSiblingFailure means that another handle has lost an edit after its last close had returned.
@@ -482,6 +484,7 @@ func (m *model) loseToSave(h *handle) {
 	m.rejectIf(h.isInRewrite && h.flags&unix.O_APPEND != 0) // Have its appends been saved before?
 	// Does an edit of a removed file lose to writes that a truncation has removed?
 	m.rejectIf(h.file.remover != nil && h.file.revisions[len(h.file.revisions)-1].isShortened)
+	m.rejectIf(h.isInRewrite && h.mayHaveEndedRewrite)
 	h.hasLostEdit = !h.isInRewrite && !h.isRemovedByOtherHost()
 	m.saveToCopy(h)
 }
@@ -520,6 +523,8 @@ func (m *model) publishRevision(saver *handle, saved revision) {
 	for _, h := range f.handles {
 		writer := visibleWriters[h]
 		followsCaller := h.isWritable() && h.written == 0 && h.conflictCopy == nil
+		// Does the save of an earlier truncation by the same process publish the later one?
+		m.rejectIf(h != saver && h.truncator != nil && h.truncator != saver && m.caller.isOrDescendsFrom(h.opener))
 		if h.truncator == saver {
 			m.rejectIf(m.caller != h.opener || saver.isAppending) // Who saves, and when?
 			m.resetHandle(h)

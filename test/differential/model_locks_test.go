@@ -156,11 +156,16 @@ func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lock
 				continue
 			}
 			m.rejectIf(other.isDirty() && other.content == "") // An unlock publishes, but never an empty placeholder.
+			// Whose unlock saves a handle that two holders have used?
+			m.rejectIf(other != h && other.isDirty() && slices.ContainsFunc(m.grants, func(later *grant) bool {
+				return other.file == h.file && later.thread != held.thread && slices.Contains(later.used, other)
+			}))
 			if !m.isRewrittenBySurvivor(other) && (other == h || len(other.writers) > 0) {
 				m.saveHandle(other)
 			}
 		}
 		for _, other := range h.file.handles {
+			m.rejectIf(other.isCreator && !other.isWritable()) // Does an unlock publish a read-only create?
 			if slices.Contains(other.writers, owner.process) {
 				m.rejectIf(other.isDirty() && other.content == "")
 				m.saveHandle(other)

@@ -236,6 +236,9 @@ func (m *model) applyToPath(o operation) prediction {
 		defer h.removeFromFile()
 		m.rejectIf(h.base == 0 && o.Length == 0)                                                                     // Is a truncation of nothing the first save?
 		m.rejectIf(h.hasSibling(func(other *handle) bool { return other.opener == m.caller && other.written != 0 })) // Does a process race with itself?
+		for _, other := range target.handles {
+			other.mayHaveEndedRewrite = other.mayHaveEndedRewrite || other != h && other.opener == m.caller
+		}
 		m.resizeHandle(h, o.Length)
 		m.saveHandle(h)
 	case "unlink":
@@ -265,6 +268,12 @@ func (m *model) syncHandle(h *handle) {
 		}
 		m.rejectIf(other.isAppending && h.file.isReplacing) // Is an append after a truncation an edit in place?
 		isGuard := func(held *grant) bool { return slices.Contains(held.used, other) }
+		// Does a lock cover the writes of another process, which has inherited the handle?
+		m.rejectIf(isEdit && slices.ContainsFunc(m.grants, func(held *grant) bool {
+			return isGuard(held) && !slices.ContainsFunc(other.changes, func(made change) bool {
+				return made.thread == held.thread
+			})
+		}))
 		if isEdit && !slices.ContainsFunc(m.grants, isGuard) {
 			// Is a creation a change? Is the edit locked? Has a removed file anything to make durable?
 			m.rejectIf(h.expectsEmpty || len(m.grants) > 0 || h.file.remover != nil)

@@ -116,8 +116,9 @@ func (h *Handle) MakeWritable() { h.isWritable = true }
 func (h *Handle) IsRewriting() bool { return h.isRewriting }
 
 // IsEditInPlace reports whether h has written to a saved file, other than by a rewrite or O_APPEND writes.
-func (h *Handle) IsEditInPlace() bool {
-	return h.kind > Appended && !h.isRewriting && !h.IsNeverSaved()
+// newest is a gateway's latest report on the file.
+func (h *Handle) IsEditInPlace(newest *model.Stat) bool {
+	return h.kind > Appended && !h.isRewriting && (!h.IsNeverSaved() || newest.Revision > h.firstRevision)
 }
 
 // Copy returns the conflict copy that receives the saves of h, or nil. Its Inode is 0 if no gateway has it.

@@ -178,12 +178,12 @@ func (h *Handle) RecordRead(read Read) {
 }
 
 func (h *Handle) markRead(read Read) {
-	if read.Start >= read.End {
+	unread := &h.unread
+	if read.Start >= read.End || unread.isOverwritten { // A read after the overwrite is too late.
 		return
 	}
-	unread := &h.unread
 	overlaps := unread.ranges.ListOverlaps(read.Start, read.End)
-	if len(overlaps) > 0 && h.origin != originOpen && !unread.isOverwritten { // The file is not the program's alone.
+	if len(overlaps) > 0 && h.origin != originOpen { // The file is not the program's alone.
 		h.origin, overlaps, read.Start, read.End = originOpen, unread.ranges, 0, endOfFile
 	}
 	if read.IsCached {
@@ -202,8 +202,9 @@ func (h *Handle) ForgetTruncation() { h.origin, h.expectsEmpty = min(h.origin, o
 
 // FinishEmptyRewrite is the save, at an unlock, of a truncation that has removed nothing and so needs no request.
 func (h *Handle) FinishEmptyRewrite() {
-	if h.IsEmptied() && !h.IsTruncated() {
-		h.isRewriting = false
+	isEmpty := h.IsEmptied() && !h.IsTruncated()
+	h.isRewriting = h.isRewriting && !isEmpty && h.state != Clean
+	if isEmpty {
 		h.ForgetTruncation()
 	}
 }
@@ -260,7 +261,9 @@ type Doubt struct {
 // ListDoubts precedes a change of [start, end). If Expected and Actual differ in any result, the caller calls
 // RecordRace before the change.
 func (h *Handle) ListDoubts(start, end uint64) (doubts []Doubt) {
-	if end == endOfFile && !h.hasRead && h.origin == originOpen { // A logger empties a log that fstat shows as large.
+	// A logger empties a log that fstat shows as large.
+	isEmptying := start == 0 && h.unread.strictness != anyChange
+	if end == endOfFile && !h.hasRead && (h.origin == originOpen || isEmptying) {
 		return nil
 	}
 	for _, overlap := range h.unread.ranges.ListOverlaps(start, min(end, h.size)) {

@@ -151,6 +151,7 @@ func (c *lockCall) acquire(ctx context.Context) error {
 	}
 	isDowngrade := len(held.listWeakened(c.lock)) > 0
 	if isDowngrade {
+		held.killedCloser = 0
 		err = c.file.planRelease(c.caller, held, c.lock).saveDrafts(ctx, nil)
 	} else if h.Copy() != nil && !h.isLocked() && h.Failure() == nil { // The grant then leaves the conflict copy.
 		err = h.save(ctx, &saveOptions{caller: c.caller})

@@ -73,6 +73,15 @@ func (f *File) WriteBack(pages, previous []byte, offset uint64) error {
 	return h.applyStores(&stores, changed)
 }
 
+// HasWritesOf reports whether f has unsaved writes of actor, which may be 0. With isMapper, any unsaved store counts.
+func (f *File) HasWritesOf(actor ActorID, isMapper bool) bool {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	h := f.handle
+	hasStores := h.writing.hasStores || len(h.writing.delayedStores) > 0
+	return isMapper && hasStores || actor != 0 && h.HasWrites() && h.authors.includes(Caller{Actor: actor})
+}
+
 // MarkUnfinished records that an actor that has stored to a mapping of f was killed.
 func (f *File) MarkUnfinished() {
 	f.session.mutex.Lock()

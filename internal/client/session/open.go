@@ -359,7 +359,7 @@ func (s *Session) removeHandle(h *openHandle) {
 	}
 	h.forgetChanges()
 	h.releaseName()
-	if file.isUnlinked && h.IsAttached() {
+	if (file.isUnlinked || file.removal.remover != 0) && h.IsAttached() {
 		file.keepRevision(h.Base())
 	}
 	h.Fail(errClosed) // ends its uploads

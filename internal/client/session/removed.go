@@ -71,7 +71,8 @@ func (s *Session) prepareRemoval(ctx context.Context, remover ActorID, file *ino
 	for _, writer := range file.writers {
 		writer.authors.mayBeMissed = writer.HasWrites() && writer.authors.hadOtherOpen
 	}
-	if last := file.findLastRevision(); last == nil || last.Stat.Revision < file.newest.Revision {
+	last := file.findLastRevision()
+	if last == nil || last.Stat.Revision < file.newest.Revision {
 		// After an error, the handles keep what they have.
 		reply, _ := s.fetchFile(ctx, file, protocol.GetFileRequest{Content: true})
 		if reply != nil {

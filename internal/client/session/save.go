@@ -133,7 +133,7 @@ func (f *File) Sync(caller Caller) error {
 		if remote.IsOutcomeUnknown(err) {
 			break
 		}
-		isUnlockedEdit := other.IsEditInPlace() && !other.isUnderLock() && other.Copy() == nil
+		isUnlockedEdit := other.IsEditInPlace(&h.inode.newest) && !other.isUnderLock() && other.Copy() == nil
 		stageErr := other.save(ctx, &saveOptions{mode: stageMode})
 		if stageErr == nil && isUnlockedEdit && !hadChanges && other.hasWrites() {
 			stageErr = errUnpublishedEdit
@@ -400,6 +400,9 @@ func (h *openHandle) recordSaveReply(ctx context.Context, pending *pendingSave, 
 		// A truncation alone is also discarded if another host has removed the file.
 		h.inode.removal.isLocal = h.inode.removal.isLocal || len(request.Writes) > 0 && h.Copy() == nil
 		h.DiscardSave()
+		if !h.isLocal() && len(h.inode.handles) > 1 { // If a rename of this host has replaced the file, they share it.
+			_, _ = h.session.fetchFile(ctx, h.inode, protocol.GetFileRequest{})
+		}
 		if !h.hasChanges() {
 			h.forgetChanges()
 		}

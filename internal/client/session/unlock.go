@@ -18,8 +18,10 @@ import (
 // lockRelease is an unlock or a downgrade, with the saves that must precede it.
 type lockRelease struct {
 	session *Session
-	holder  *holder
-	lock    model.Lock
+	// handle is the one through which the lock is released.
+	handle *openHandle
+	holder *holder
+	lock   model.Lock
 	// save has the caller of the saves.
 	save saveOptions
 	// drafts lists the changes that the lock has protected and that are not saved yet. The last can carry the unlock.
@@ -43,7 +45,7 @@ type protectedDraft struct {
 // planRelease selects the changes that the weakening of held to lock, through f, must save.
 func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRelease {
 	s := f.session
-	release := &lockRelease{session: s, holder: held, lock: lock, save: saveOptions{caller: caller}}
+	release := &lockRelease{session: s, handle: f.handle, holder: held, lock: lock, save: saveOptions{caller: caller}}
 	add := func(h *openHandle, isForeign bool) {
 		// No program has finished the rewrite of a killed holder's child, which can be killed next.
 		isSurvivor := held.killedCloser != 0 && len(h.files) > 0 && h.IsIncomplete() && len(h.authors.writers) > 0 &&
@@ -100,6 +102,7 @@ func (h *openHandle) hasLostChanges() bool { return h.Failure() != nil && h.auth
 // saveDrafts fails at once if an outcome is unknown, and otherwise tries each. If the last has applied unlock, which
 // may be nil, it sets isUnlocked in r.save.
 func (r *lockRelease) saveDrafts(ctx context.Context, unlock *protocol.LockRequest) error {
+	r.handle.FinishEmptyRewrite()
 	for h := range r.session.emptied {
 		h.FinishEmptyRewrite()
 	}
@@ -139,6 +142,9 @@ func (f *File) unlock(ctx context.Context, caller Caller, lock model.Lock, isClo
 		return h.getFencing()
 	}
 	held.useCount++
+	if held.killedCloser != caller.Actor { // The lock has outlasted that close, so the kill does not end it.
+		held.killedCloser = 0
+	}
 	release := f.planRelease(caller, held, lock)
 	release.save.isClosing = isClosing
 	isPartial := release.isPartial()

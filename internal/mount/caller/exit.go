@@ -106,5 +106,11 @@ func (w ExitWatch) IsKilled() bool {
 	return isKilled
 }
 
+// HasEnded reports whether the process has finished its exit. It is false if the kernel has no pidfd.
+func (w ExitWatch) HasEnded() bool {
+	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(w.descriptor), Events: unix.POLLIN}}, 0)
+	return readyCount > 0
+}
+
 // Close must be called once.
 func (w ExitWatch) Close() { _ = unix.Close(w.descriptor) }

@@ -24,8 +24,6 @@ const execDelay = 100 * time.Millisecond
 type writerWatches struct {
 	mutex   sync.Mutex
 	watches map[session.ActorID]writerWatch
-	// hasStores means that a write-back has reached the description.
-	hasStores bool
 	// isSearching means that watchForks is running.
 	isSearching bool
 	isClosed    bool
@@ -82,13 +80,32 @@ func (d *description) applyKills(survivor session.ActorID) {
 	if !d.isWritable() {
 		return
 	}
-	hasWrites := d.file.GetStatus().HasWrites
+	d.applySelectedKills(func(process session.ActorID, _ writerWatch) bool { return process != survivor })
+}
+
+func (d *description) applySelectedKills(isSelected func(session.ActorID, writerWatch) bool) {
 	isKilled := func(process session.ActorID, watch writerWatch) bool {
-		return hasWrites && process != survivor && watch.IsKilled()
+		return isSelected(process, watch) && d.file.HasWritesOf(process, watch.isMapper) && watch.IsKilled()
 	}
 	if d.writers.removeWatches(isKilled) {
 		d.file.MarkUnfinished()
 	}
+}
+
+// forgetEndedMappers precedes a write-back. The exit of a process waits for the write-back of its stores, so those that
+// arrive afterwards belong to others.
+func (d *description) forgetEndedMappers() {
+	var ended []session.ActorID
+	d.applySelectedKills(func(process session.ActorID, watch writerWatch) bool {
+		hasEnded := watch.isMapper && watch.HasEnded()
+		if hasEnded {
+			ended = append(ended, process)
+		}
+		return hasEnded
+	})
+	d.writers.removeWatches(func(process session.ActorID, _ writerWatch) bool {
+		return slices.Contains(ended, process)
+	})
 }
 
 // recordClose precedes the FLUSH of d by thread, which belongs to closer.
@@ -100,10 +117,7 @@ func (d *description) recordClose(thread caller.Thread, closer session.ActorID) 
 		return process == closer && !watch.isMapper
 	})
 	d.applyKills(0)
-	d.writers.mutex.Lock()
-	hasStores := d.writers.hasStores
-	d.writers.mutex.Unlock()
-	if hasStores && d.file.GetStatus().HasWrites && thread.IsKilledFork() {
+	if d.file.HasWritesOf(0, true) && thread.IsKilledFork() {
 		d.file.MarkUnfinished()
 	}
 }
@@ -115,14 +129,14 @@ func (d *description) recordWriteBack(isRequested bool) {
 	if !d.writers.isSearching {
 		go d.watchForks() // ends after execDelay
 	}
-	d.writers.hasStores, d.writers.isSearching = true, true
+	d.writers.isSearching = true
 	d.writers.mutex.Unlock()
 	d.writers.watchProcess(d.file.GetOpener(), true)
 	if isRequested {
 		return
 	}
 	d.applyKills(0)
-	if getOpener(d.file).HasKilledFork() {
+	if d.file.HasWritesOf(0, true) && getOpener(d.file).HasKilledFork() {
 		d.file.MarkUnfinished()
 	}
 }

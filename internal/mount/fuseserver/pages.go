@@ -82,6 +82,7 @@ func (s *server) writeBack(opened *description, data []byte, offset uint64) erro
 	s.mutex.Lock()
 	copies, isRequested := opened.node.pages.copies, opened.node.pages.dropCount > 0
 	s.mutex.Unlock()
+	opened.forgetEndedMappers()
 	defer opened.recordWriteBack(isRequested)
 	return opened.file.WriteBack(data, copies.exchangeBytes(data, offset, opened.file.PeekAt), offset)
 }

@@ -172,3 +172,58 @@ bare create of a removed file loses no edit:
 rewrite is not mixed with a save after its descendant's truncation:
   t1 open 2 a CREAT|EXCL|TRUNC|WRONLY; t1 fork 3; t0 open 4 a TRUNC|WRONLY; t0 write 4 llllllll 0; t0 close 4; t1 fork 5; t3 open 6 a RDWR;
   t5 truncate a 0; t3 write 6 qqq 4; t3 close 6; t1 ofd-setlk 2 exclusive 1 0; t1 write 2 mmm 0
+truncation of a replaced file reaches the handle of an ancestor:
+  t0 fork 3; t0 thread 9; t9 open 12 b APPEND|CREAT|RDWR|TRUNC; t3 thread 16; t0 truncate b 1; t0 open 25 b CREAT|RDWR;
+  t0 open 46 a CREAT|TRUNC|WRONLY; t16 open 57 b CREAT|TRUNC|WRONLY; t3 rename a b; t16 fsync 57; t0 read 25
+unlock saves after the kill of an idle fork on two hosts:
+  t0 open 8 b CREAT|EXCL|RDWR; t1 rename b a; t0 ofd-setlk 8 exclusive 0 0; t0 fork 36; t1 truncate a 2; t0 read 8;
+  t0 write 8 VVV 1; t36 kill; t0 ofd-setlk 8 unlock 2 5; t1 stat a
+fsync reports an edit of a file that another host has saved first on two hosts:
+  t0 open 2 a CREAT|EXCL|RDWR; t0 write 2 f 3; t1 open 6 a CREAT|TRUNC|WRONLY; t1 write 6 ggggg 0; t1 close 6;
+  t0 open 7 a CREAT|WRONLY; t0 fsync 7
+lock advances a replaced file to the revision of a closed handle:
+  t0 open 8 d/c CREAT|TRUNC|WRONLY; t1 thread 23; t1 open 29 a CREAT|TRUNC|WRONLY; t1 write 29 DDDD 0; t1 close 29;
+  t23 open 43 a APPEND|SYNC|WRONLY; t23 reopen 43 49; t1 open 64 a CREAT|TRUNC|WRONLY; t1 close 64; t0 rename d/c a;
+  t1 close 43; t1 flock 49 shared; t1 read 49
+lock holder empties a file that it has not read on two hosts:
+  t1 open 30 a CREAT|WRONLY; t1 open 36 a CREAT|RDWR|SYNC; t1 open 37 a CREAT|RDWR|TRUNC; t0 open 41 a RDWR;
+  t0 thread 42; t0 write 41 X 2; t1 fork 51; t42 close 41; t1 setlk 36 exclusive 3 2; t1 setlk 30 unlock 0 0;
+  t1 write 36 H 5; t51 ftruncate 37 0; t51 close 30; t51 close 36; t51 close 37; t1 close 30; t1 close 36; t1 close 37
+kill of a reader of cached pages does not affect later writes:
+  t0 open 35 d/c CREAT|RDWR|SYNC; t0 ftruncate 35 5; t0 fork 52; t52 read 35; t0 write 35 p 5; t52 kill;
+  t0 write 35 BBB 0; t0 close 35
+reader of a replaced file follows its last append:
+  t0 thread 4; t1 open 6 b CREAT|RDONLY; t1 open 13 b CREAT|RDWR|TRUNC; t4 open 16 b CREAT|TRUNC|WRONLY;
+  t4 write 16 qq 0; t4 close 16; t0 open 33 d/c APPEND|CREAT|RDWR; t0 rename d/c b; t1 close 6; t1 read 13
+kill of a reader of cached pages does not affect later stores:
+  t0 open 3 a CREAT|EXCL|RDWR|SYNC; t0 write 3 e 4; t0 fork 29; t29 read 3; t0 fork 39; t29 kill; t39 store 3 m 2;
+  t39 close 3; t0 close 3
+truncation removes the save of a descendant:
+  t1 open 11 a CREAT|RDWR; t1 open 14 a TRUNC|WRONLY; t1 open 18 a TRUNC|WRONLY; t1 close 11; t1 flock 18 exclusive;
+  t1 fork 38; t1 reopen 14 46; t38 fork 57; t57 write 18 kkk 0; t57 exit; t1 ftruncate 14 0; t38 close 14; t38 close 18;
+  t1 close 14; t1 close 18; t1 close 46
+kill of a fork does not affect writes that follow saved stores:
+  t0 open 4 b APPEND|CREAT|RDWR; t0 write 4 gg 4; t0 open 9 b CREAT|RDWR; t0 store 9 n 0; t0 write 9 oo 0; t0 fork 32;
+  t32 kill; t0 close 4; t0 close 9
+edit of a replaced file loses to a closed handle:
+  t0 open 3 b CREAT|RDONLY; t0 open 4 b RDWR; t0 open 9 b CREAT|TRUNC|WRONLY; t0 write 9 jjjj 0; t0 close 9;
+  t0 open 10 a CREAT|RDONLY; t0 flock 3 exclusive; t1 fork 17; t1 open 31 b RDWR; t0 write 4 NN 3; t1 write 31 P 3;
+  t0 close 3; t17 rename a b; t0 close 4; t1 close 31
+kill of a mapper whose stores are saved does not affect the writes of another process:
+  t1 open 8 a CREAT|EXCL|RDWR; t1 fork 27; t1 thread 32; t27 ftruncate 8 5; t27 store 8 d 0; t32 write 8 rr 0; t27 kill;
+  t32 close 8
+truncation of a replaced file is local to its host on two hosts:
+  t0 open 9 b CREAT|TRUNC|WRONLY; t0 write 9 jjjjjjj 0; t0 close 9; t0 open 11 b CREAT|RDWR|TRUNC;
+  t0 setlk 11 shared 0 0; t0 open 16 a CREAT|EXCL|SYNC|WRONLY; t0 setlk 11 unlock 0 0;
+  t1 open 33 b APPEND|CREAT|TRUNC|WRONLY; t0 open 38 b CREAT|SYNC|TRUNC|WRONLY; t0 write 38 N 2;
+  t1 open 60 b CREAT|RDWR|TRUNC; t1 rename a b; t1 fsync 60; t1 fstat 33
+read after a partial overwrite does not prevent the copy:
+  t0 open 16 a CREAT|RDWR|TRUNC; t0 open 17 a CREAT|TRUNC|WRONLY; t0 write 17 rrrr 0; t0 close 17;
+  t0 setlk 16 shared 0 0; t0 write 16 GG 1; t0 read 16; t0 close 16
+POSIX unlock saves after the kill of an idle fork:
+  t0 open 2 d/c CREAT|WRONLY; t0 fork 40; t40 thread 55; t40 thread 59; t59 fork 64; t59 truncate d/c 5;
+  t59 setlk 2 exclusive 2 5; t55 write 2 III 4; t64 kill; t55 setlk 2 unlock 2 0; t40 kill; t0 close 2
+unlock through a clean handle ends its rewrite:
+  t0 open 7 a CREAT|RDWR; t0 close 7; t0 open 12 a RDWR; t0 setlk 12 exclusive 0 0; t0 open 18 a RDWR|TRUNC;
+  t0 open 19 a RDWR|TRUNC; t0 write 12 uu 4; t0 setlk 18 unlock 0 0; t0 read 19; t0 fork 32; t32 write 19 KKK 3;
+  t32 load 18; t0 write 18 UUU 0; t32 close 12; t32 close 18; t32 close 19; t0 close 12; t0 close 18
