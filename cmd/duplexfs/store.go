@@ -63,9 +63,6 @@ func runStore(ctx context.Context, nodeConfig shard.Config, storeConfig s3sim.Co
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return node.Run(ctx) })
-	group.Go(func() error {
-		server.Serve(ctx, listener)
-		return nil
-	})
+	group.Go(func() error { return server.Serve(ctx, listener) })
 	return group.Wait()
 }

@@ -14,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 	"duplexfs.dev/duplexfs/internal/s3sim/backend"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
 
@@ -57,26 +58,29 @@ func (s *Server) announceRevision(ctx context.Context, revision uint64) {
 	callAllNodes(ctx, s.node.Router(), announceMethod, &revisionRequest{revision})
 }
 
-func (s *Server) serveAdmin(writer http.ResponseWriter, request *http.Request) {
-	response, err := s.runAdminRequest(writer, request)
+func (s *Server) serveAdmin(ctx context.Context, response *http1.Response, request *http1.Request) {
+	result, err := s.runAdminRequest(ctx, request)
+	var body []byte
+	if err == nil {
+		body, err = json.Marshal(result)
+	}
 	if err != nil {
 		failure := s3error.Convert(err)
-		http.Error(writer, failure.Message, failure.Code.GetHTTPStatus())
+		response.SendError(failure.Code.GetHTTPStatus(), failure.Message)
 		return
 	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(response) // An error means that the client has left.
+	response.SendDocument(http.StatusOK, "application/json", append(body, '\n'))
 }
 
-func (s *Server) runAdminRequest(writer http.ResponseWriter, request *http.Request) (any, error) {
-	accessKey, body, err := s.s3.Verifier.ReadVerifiedBody(writer, request, string(control.S3))
+func (s *Server) runAdminRequest(ctx context.Context, request *http1.Request) (any, error) {
+	accessKey, body, err := s.s3.Verifier.ReadVerifiedBody(request, string(control.S3))
 	if err != nil {
 		return nil, err
 	}
 	if accessKey != s.config.Root.AccessKey {
 		return nil, s3error.AccessDenied.Errorf("The admin API needs the root credentials.")
 	}
-	switch ctx := request.Context(); request.Method + " " + request.URL.Path {
+	switch request.Method + " " + request.Path {
 	case "GET " + control.ReadyPath:
 		if err := s.node.CheckReady(ctx); err != nil {
 			return nil, err
@@ -95,7 +99,7 @@ func (s *Server) runAdminRequest(writer http.ResponseWriter, request *http.Reque
 		}
 		return s.replaceFaults(ctx, faults)
 	}
-	return nil, s3error.NotImplemented.Errorf("The admin API has no %s %q.", request.Method, request.URL.Path)
+	return nil, s3error.NotImplemented.Errorf("The admin API has no %s %q.", request.Method, request.Path)
 }
 
 func parseFaults(body []byte) (*control.Faults, error) {

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"strings"
 	"sync"
 	"syscall"
@@ -108,23 +107,25 @@ func Listen(ctx context.Context, address string) (*net.TCPListener, error) {
 }
 
 // Serve serves S3, SQS and the admin API on listener until ctx ends.
-func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) {
+func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for _, run := range []func(context.Context){s.chunks.Run, s.s3.Backend.Run, s.s3.Catalog.Run, s.sqs.Feed.Run, s.createBucket} {
 		tasks.Go(func() { run(ctx) })
 	}
 
-	http1.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return http1.Serve(ctx, listener, func(response *http1.Response, request *http1.Request) {
 		switch {
-		case strings.HasPrefix(request.URL.Path, control.PathPrefix):
-			s.serveAdmin(writer, request.WithContext(ctx))
+		case strings.HasPrefix(request.Path, control.PathPrefix):
+			s.serveAdmin(ctx, response, request)
 		case sqsapi.IsRequest(request):
-			s.sqs.Serve(ctx, writer, request)
+			s.sqs.Serve(ctx, response, request)
 		default:
-			s.s3.Serve(ctx, writer, request)
+			s.s3.Serve(ctx, response, request)
 		}
-	}))
+	})
 }
 
 // createBucket creates the configured bucket unless another node or an earlier run has.

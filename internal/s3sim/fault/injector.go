@@ -35,8 +35,8 @@ type Request struct {
 	Keys      []string
 
 	IsWrite, IsConditional bool
-	// Writer identifies the connection. The Injector does not write to it.
-	Writer http.ResponseWriter
+	// Response identifies the connection. The Injector does not write to it.
+	Response *http1.Response
 }
 
 type counterKey struct{ accessKey, operation string }
@@ -127,7 +127,7 @@ func (i *Injector) applyRule(ctx context.Context, rule *control.Rule, request *R
 
 func (i *Injector) waitForRemoval(ctx context.Context, rule *control.Rule, request *Request) error {
 	for slices.ContainsFunc(i.GetFaults().Rules, func(other control.Rule) bool { return reflect.DeepEqual(&other, rule) }) {
-		if rule.Action == control.Blackhole && http1.IsDisconnected(request.Writer) {
+		if rule.Action == control.Blackhole && request.Response.IsDisconnected() {
 			break
 		}
 		if err := clock.Sleep(ctx, holdPollInterval); err != nil {
@@ -147,7 +147,7 @@ func (i *Injector) checkRate(faults *control.Faults, request *Request) error {
 		return nil
 	}
 	prefix := request.Keys[0][:strings.IndexByte(request.Keys[0], '/')+1]
-	key := limiterKey{prefix, request.IsWrite, limit / float64(max(i.getNodeCount(), 1))}
+	key := limiterKey{strings.Clone(prefix), request.IsWrite, limit / float64(max(i.getNodeCount(), 1))}
 	limiter, _ := i.limiters.ComputeIfAbsent(key, func() (*rate.Limiter, bool) {
 		return rate.NewLimiter(rate.Limit(key.rate), int(key.rate)+1), false
 	})

@@ -1,95 +1,108 @@
 package http1
 
 import (
-	"bytes"
-	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// responseWriter sends the header of a response together with the first bytes of its body.
-type responseWriter struct {
-	socket *net.TCPConn
-	header http.Header
-	status int
-	// encodedHeader is empty until the first Write.
-	encodedHeader bytes.Buffer
+// Response sends its header together with the first bytes of its body. It is valid until its handler returns.
+type Response struct {
+	Status int
+	// Header keeps the letter case of its names. Without Content-Length, a body ends the connection.
+	Header Fields
+
+	socket *socket
 	// remainingBytes is the difference between Content-Length and the bytes written.
-	remainingBytes              int64
-	omitsBody, closesConnection bool
+	remainingBytes                            int64
+	isHeaderSent, omitsBody, closesConnection bool
 	// err is the first failure to send.
 	err error
 }
 
-func (w *responseWriter) reset() {
-	clear(w.header)
-	w.encodedHeader.Reset()
-	w.status, w.omitsBody = http.StatusOK, false
-}
-
-func (w *responseWriter) Header() http.Header { return w.header }
-
-func (w *responseWriter) WriteHeader(status int) { w.status = status }
-
-func (w *responseWriter) Write(data []byte) (int, error) {
+// Write sends data, after the header if this is the first call.
+func (r *Response) Write(data []byte) (int, error) {
 	var header, body []byte
-	if !w.omitsBody {
+	if !r.omitsBody {
 		body = data
 	}
-	if w.encodedHeader.Len() == 0 {
-		header = w.encodeHeader(len(body) > 0)
+	if !r.isHeaderSent {
+		buffer := buffers.Get().(*[bufferBytes]byte)
+		defer buffers.Put(buffer)
+		header, r.isHeaderSent = r.appendHeader(buffer[:0], len(body) > 0), true
 	}
-	w.remainingBytes -= int64(len(body))
-	if len(header)+len(body) > 0 && w.err == nil {
-		w.err = w.sendBuffers(header, body)
+	r.remainingBytes -= int64(len(body))
+	if r.err == nil {
+		r.err = r.socket.sendBuffers(header, body)
 	}
-	if w.err != nil {
-		return 0, w.err
+	if r.err != nil {
+		return 0, r.err
 	}
 	return len(data), nil
 }
 
-func (w *responseWriter) encodeHeader(hasBody bool) []byte {
-	start := strconv.AppendInt(append(w.encodedHeader.AvailableBuffer(), "HTTP/1.1 "...), int64(w.status), 10)
-	start = append(append(append(start, ' '), http.StatusText(w.status)...), "\r\nDate: "...)
-	w.encodedHeader.Write(append(time.Now().UTC().AppendFormat(start, http.TimeFormat), "\r\n"...))
-	switch length := w.header["Content-Length"]; {
-	case w.omitsBody || w.status == http.StatusNoContent || w.status == http.StatusNotModified:
-	case length != nil:
-		w.remainingBytes, _ = strconv.ParseInt(length[0], 10, 64)
+// SendDocument sends a whole response. It ignores an error, which means that the client has left.
+func (r *Response) SendDocument(status int, contentType string, body []byte) {
+	r.Status = status
+	r.Header.Set("Content-Type", contentType)
+	r.Header.Set("Content-Length", strconv.Itoa(len(body)))
+	_, _ = r.Write(body)
+}
+
+// SendError sends message as plain text.
+func (r *Response) SendError(status int, message string) {
+	r.SendDocument(status, "text/plain; charset=utf-8", []byte(message+"\n"))
+}
+
+var newlineReplacer = strings.NewReplacer("\r", " ", "\n", " ")
+
+func (r *Response) appendHeader(buffer []byte, hasBody bool) []byte {
+	buffer = strconv.AppendInt(append(buffer, "HTTP/1.1 "...), int64(r.Status), 10)
+	buffer = append(append(append(buffer, ' '), http.StatusText(r.Status)...), "\r\nDate: "...)
+	buffer = append(AppendTime(buffer, time.Now()), "\r\n"...)
+	switch length := r.Header.Get("Content-Length"); {
+	case r.omitsBody || r.Status == http.StatusNoContent || r.Status == http.StatusNotModified:
+	case length != "":
+		r.remainingBytes, _ = strconv.ParseInt(length, 10, 64)
 	case hasBody:
-		w.closesConnection = true
+		r.closesConnection = true
 	default:
-		w.encodedHeader.WriteString("Content-Length: 0\r\n")
+		buffer = append(buffer, "Content-Length: 0\r\n"...)
 	}
-	if w.closesConnection {
-		w.encodedHeader.WriteString("Connection: close\r\n")
+	if r.closesConnection {
+		buffer = append(buffer, "Connection: close\r\n"...)
 	}
-	_ = w.header.Write(&w.encodedHeader) // Writes to a bytes.Buffer do not fail.
-	w.encodedHeader.WriteString("\r\n")
-	return w.encodedHeader.Bytes()
+	for _, field := range r.Header {
+		if strings.IndexByte(field.Value, '\n') >= 0 || strings.IndexByte(field.Value, '\r') >= 0 {
+			field.Value = newlineReplacer.Replace(field.Value)
+		}
+		buffer = append(append(append(append(buffer, field.Name...), ": "...), field.Value...), "\r\n"...)
+	}
+	return append(buffer, "\r\n"...)
 }
 
-func (w *responseWriter) sendBuffers(buffers ...[]byte) error {
-	if err := w.socket.SetWriteDeadline(time.Now().Add(IdleTimeout)); err != nil {
-		return err
-	}
-	_, err := (*net.Buffers)(&buffers).WriteTo(w.socket)
-	return err
+// AppendTime appends moment in http.TimeFormat, without the cost of interpreting that layout.
+func AppendTime(buffer []byte, moment time.Time) []byte {
+	moment = moment.UTC()
+	year, month, day := moment.Date()
+	hour, minute, second := moment.Clock()
+	buffer = appendDigits(append(append(buffer, moment.Weekday().String()[:3]...), ", "...), day)
+	buffer = append(append(append(buffer, ' '), month.String()[:3]...), ' ')
+	buffer = append(appendDigits(appendDigits(buffer, year/100), year%100), ' ')
+	buffer = appendDigits(append(appendDigits(append(appendDigits(buffer, hour), ':'), minute), ':'), second)
+	return append(buffer, " GMT"...)
 }
 
-// IsDisconnected reports whether the client has closed the connection of writer, which comes from Serve.
-func IsDisconnected(writer http.ResponseWriter) bool {
-	descriptors := []unix.PollFd{{Events: unix.POLLRDHUP}}
-	socket, err := writer.(*responseWriter).socket.SyscallConn()
-	if err == nil {
-		err = socket.Control(func(descriptor uintptr) {
-			descriptors[0].Fd = int32(descriptor)
-			_, _ = unix.Poll(descriptors, 0) // A failure leaves Revents at 0.
-		})
-	}
-	return err != nil || descriptors[0].Revents != 0
+func appendDigits(buffer []byte, number int) []byte {
+	return append(buffer, '0'+byte(number/10), '0'+byte(number%10))
+}
+
+// IsDisconnected reports whether the client has closed the connection.
+func (r *Response) IsDisconnected() bool {
+	descriptors := []unix.PollFd{{Fd: int32(r.socket.descriptor), Events: unix.POLLRDHUP}}
+	_, _ = unix.Poll(descriptors, 0) // A failure leaves Revents at 0.
+	return descriptors[0].Revents != 0 || r.socket.isStopped.Load()
 }

@@ -1,10 +1,8 @@
-// Package http1 owns the simulated store's HTTP/1.1 connections. It parses requests with net/http,
-// but replaces http.Server, which starts a goroutine and a context for each request and sends a
-// response of a few kilobytes in several writes.
+// Package http1 owns the simulated store's HTTP/1.1 connections. It replaces net/http, whose maps, timers and
+// wake-ups for each request cost more than the store's own work. See journal/decisions/store-front-end.md.
 package http1
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -15,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
@@ -27,121 +27,102 @@ const (
 	lingerTimeout       = time.Second
 	acceptRetryInterval = 100 * time.Millisecond
 
-	readBufferBytes = 16 << 10
-	maxHeaderBytes  = 32 << 10
-	maxDrainBytes   = 256 << 10
+	maxDrainBytes = 256 << 10
 )
 
-var errHeaderTooLarge = errors.New("the request header is too large")
+// Handler answers one request. It can panic with http.ErrAbortHandler to close the connection.
+type Handler func(*Response, *Request)
 
 // Serve serves handler on listener until ctx ends, and returns once every handler has returned.
-// A handler sets Content-Length before it writes a body, or else its connection is not reused. It
-// can panic with http.ErrAbortHandler to close the connection. A request has no context.
-func Serve(ctx context.Context, listener *net.TCPListener, handler http.Handler) {
-	var connections sync.WaitGroup
-	defer connections.Wait()
+func Serve(ctx context.Context, listener *net.TCPListener, handler Handler) error {
+	poller, err := newPoller()
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer poller.close()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer poller.stopSockets()
+	tasks.Go(func() { poller.run(ctx) })
 	context.AfterFunc(ctx, func() { listener.Close() })
 	for ctx.Err() == nil {
-		socket, err := listener.AcceptTCP()
-		if err != nil {
-			if clock.Sleep(ctx, acceptRetryInterval) == nil {
-				slog.Warn("accept failed", "address", listener.Addr(), "error", err)
-			}
-			continue
+		socket, err := acceptSocket(listener, poller)
+		if err == nil {
+			tasks.Go(func() { serveConnection(socket, handler) })
+		} else if clock.Sleep(ctx, acceptRetryInterval) == nil {
+			slog.Warn("accept failed", "address", listener.Addr(), "error", err)
 		}
-		connections.Go(func() {
-			defer socket.Close()
-			defer context.AfterFunc(ctx, func() { socket.Close() })()
-			serveConnection(socket, handler)
-		})
 	}
+	return nil
 }
 
-// connection adds timeouts and the header limit to the reads of a socket.
+func acceptSocket(listener *net.TCPListener, poller *poller) (*socket, error) {
+	accepted, err := listener.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return openSocket(poller, accepted)
+}
+
+// connection holds the state that the requests of one socket reuse.
 type connection struct {
-	socket *net.TCPConn
-	// headerDeadline is zero while a body is being read.
-	headerDeadline  time.Time
-	headerByteCount int
+	source   reader
+	request  Request
+	body     requestBody
+	response Response
 }
 
-func (c *connection) Read(buffer []byte) (int, error) {
-	deadline := c.headerDeadline
-	if deadline.IsZero() {
-		deadline = time.Now().Add(IdleTimeout)
-	} else if c.headerByteCount >= maxHeaderBytes {
-		return 0, errHeaderTooLarge
-	}
-	if err := c.socket.SetReadDeadline(deadline); err != nil {
-		return 0, err
-	}
-	count, err := c.socket.Read(buffer)
-	c.headerByteCount += count
-	return count, err
-}
-
-func serveConnection(socket *net.TCPConn, handler http.Handler) {
+func serveConnection(socket *socket, handler Handler) {
+	defer socket.poller.closeSocket(socket)
 	defer func() {
 		failure := recover()
 		if err, _ := failure.(error); failure != nil && !errors.Is(err, http.ErrAbortHandler) {
 			slog.Error("an HTTP handler panicked", "panic", failure, "stack", string(debug.Stack()))
 		}
 	}()
-	source := &connection{socket: socket}
-	reader := bufio.NewReaderSize(source, readBufferBytes)
-	writer := &responseWriter{socket: socket, header: http.Header{}}
-	for !writer.closesConnection {
-		source.headerDeadline, source.headerByteCount = time.Now().Add(keepAliveTimeout), 0
-		if _, err := reader.Peek(1); err != nil {
+	c := &connection{source: reader{socket: socket}}
+	for !c.response.closesConnection && c.response.remainingBytes == 0 {
+		if len(c.source.unread) == 0 && c.source.fillBuffer(socket.getDeadline(keepAliveTimeout)) != nil {
 			return
 		}
-		source.headerDeadline = time.Now().Add(IdleTimeout)
-		request, err := http.ReadRequest(reader)
-		source.headerDeadline = time.Time{}
-		writer.reset()
-		if err == nil {
-			serveRequest(writer, request, handler)
-		} else {
-			http.Error(writer, "malformed request: "+err.Error(), http.StatusBadRequest)
-		}
-		if _, err := writer.Write(nil); err != nil {
+		c.serveRequest(handler)
+		_, err := c.response.Write(nil)
+		if err != nil {
 			return
 		}
-		writer.closesConnection = writer.closesConnection || writer.remainingBytes != 0
 	}
 	// Closing with unread input would reset the connection, and could discard the response.
-	if socket.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, socket)
+	deadline := socket.getDeadline(lingerTimeout)
+	for err := unix.Shutdown(socket.descriptor, unix.SHUT_WR); err == nil && socket.getDeadline(0) < deadline; {
+		c.source.discardBytes(len(c.source.unread))
+		err = c.source.fillBuffer(deadline)
 	}
 }
 
-func serveRequest(writer *responseWriter, request *http.Request, handler http.Handler) {
-	writer.closesConnection, writer.omitsBody = request.Close || !request.ProtoAtLeast(1, 1), request.Method == http.MethodHead
-	body := &requestBody{ReadCloser: request.Body, writer: writer, hasEnded: request.ContentLength == 0}
-	body.expectsContinue = strings.EqualFold(request.Header.Get("Expect"), "100-continue")
+func (c *connection) serveRequest(handler Handler) {
+	request, response, body := &c.request, &c.response, &c.body
+	*response = Response{Status: http.StatusOK, Header: response.Header[:0], socket: c.source.socket}
+	text, err := c.source.readLines(true)
+	if err == nil {
+		err = request.ParseHeader(text)
+	}
+	if err != nil {
+		response.closesConnection = true
+		response.SendError(http.StatusBadRequest, "malformed request: "+err.Error())
+		return
+	}
+	response.closesConnection, response.omitsBody = request.closesConnection, request.Method == http.MethodHead
+	*body = requestBody{
+		source: &c.source, remainingBytes: max(request.ContentLength, 0), isChunked: request.ContentLength < 0,
+		expectsContinue: strings.EqualFold(request.Header.Get("Expect"), "100-continue"),
+	}
+	if request.ContentLength == 0 {
+		body.err = io.EOF
+	}
 	request.Body = body
-	handler.ServeHTTP(writer, request)
-	if !body.hasEnded && !body.expectsContinue {
+	handler(response, request)
+	if !body.hasEnded() && !body.expectsContinue {
 		_, _ = io.CopyN(io.Discard, body, maxDrainBytes)
 	}
-	writer.closesConnection = writer.closesConnection || !body.hasEnded
-}
-
-// requestBody sends 100 Continue at its first read, if the client waits for that.
-type requestBody struct {
-	io.ReadCloser
-	writer                    *responseWriter
-	expectsContinue, hasEnded bool
-}
-
-func (b *requestBody) Read(buffer []byte) (int, error) {
-	if b.expectsContinue {
-		b.expectsContinue = false
-		if err := b.writer.sendBuffers([]byte("HTTP/1.1 100 Continue\r\n\r\n")); err != nil {
-			return 0, err
-		}
-	}
-	count, err := b.ReadCloser.Read(buffer)
-	b.hasEnded = errors.Is(err, io.EOF)
-	return count, err
+	response.closesConnection = response.closesConnection || !body.hasEnded()
 }

@@ -2,13 +2,13 @@ package s3api
 
 import (
 	"cmp"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/checksum"
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
@@ -35,9 +35,10 @@ var (
 )
 
 func (x *exchange) rejectUnsupportedHeaders() error {
-	for name, values := range x.request.Header {
-		isPublic := name == "X-Amz-Acl" && values[0] != "" && values[0] != "private" && values[0] != "bucket-owner-full-control"
-		if isPublic || slices.ContainsFunc(unsupportedPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) && values[0] != "false" {
+	for _, header := range x.request.Header {
+		name, value := header.Name, header.Value
+		isPublic := name == "X-Amz-Acl" && value != "" && value != "private" && value != "bucket-owner-full-control"
+		if isPublic || slices.ContainsFunc(unsupportedPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) && value != "false" {
 			return s3error.NotImplemented.Errorf("The simulated store does not implement this value of the header %s.", strings.ToLower(name))
 		}
 	}
@@ -48,17 +49,17 @@ func (x *exchange) rejectUnsupportedHeaders() error {
 func (x *exchange) parseAttributes() (*objects.Version, error) {
 	version := &objects.Version{}
 	metadataSize := 0
-	for name := range x.request.Header {
-		switch {
+	for _, header := range x.request.Header {
+		switch name, value := header.Name, header.Value; {
 		case strings.HasPrefix(name, metadataPrefix):
-			version.Headers = append(version.Headers, objects.Pair{Key: strings.ToLower(name), Value: x.getHeader(name)})
-			metadataSize += len(name) - len(metadataPrefix) + len(x.getHeader(name))
+			version.Headers = append(version.Headers, objects.Pair{Key: strings.ToLower(name), Value: value})
+			metadataSize += len(name) - len(metadataPrefix) + len(value)
 		case name == "Content-Encoding":
-			if encoding := removeChunkedEncoding(x.getHeader(name)); encoding != "" {
+			if encoding := removeChunkedEncoding(value); encoding != "" {
 				version.Headers = append(version.Headers, objects.Pair{Key: name, Value: encoding})
 			}
 		case slices.Contains(contentHeaders, name) || slices.Contains(placementHeaders, name):
-			version.Headers = append(version.Headers, objects.Pair{Key: name, Value: x.getHeader(name)})
+			version.Headers = append(version.Headers, objects.Pair{Key: name, Value: value})
 		}
 	}
 	if metadataSize > maxMetadataSize {
@@ -122,7 +123,7 @@ func (x *exchange) setCreationHeaders(summary *objects.Summary, version *objects
 }
 
 func formatHTTPTime(unixNanoseconds int64) string {
-	return time.Unix(0, unixNanoseconds).UTC().Format(http.TimeFormat)
+	return string(http1.AppendTime(make([]byte, 0, 32), time.Unix(0, unixNanoseconds)))
 }
 
 func formatChecksum(version *objects.Version) string {

@@ -81,10 +81,11 @@ func (d digests) assignTo(version *objects.Version) {
 
 // verifyDigests compares computed with the values that the request declares.
 func (x *exchange) verifyDigests(computed digests, trailer http.Header) error {
-	if values := x.request.Header["Content-Md5"]; values != nil {
-		expected, err := base64.StdEncoding.DecodeString(values[0])
+	if x.request.Header.Has("Content-Md5") {
+		declared := x.getHeader("Content-Md5")
+		expected, err := base64.StdEncoding.DecodeString(declared)
 		if err != nil || len(expected) != md5.Size {
-			return s3error.InvalidDigest.Errorf("Content-MD5 is %q, expected 16 bytes in base64.", values[0])
+			return s3error.InvalidDigest.Errorf("Content-MD5 is %q, expected 16 bytes in base64.", declared)
 		}
 		if !bytes.Equal(expected, computed.hashes[0].Sum(nil)) {
 			return s3error.BadDigest.Errorf("The Content-MD5 header does not match the body.")
@@ -110,7 +111,7 @@ func encodeDigest(digest []byte) string { return base64.StdEncoding.EncodeToStri
 func (x *exchange) getDeclaredAlgorithm() (*checksum.Algorithm, error) {
 	declared, err := x.parseAlgorithm("X-Amz-Trailer")
 	for _, algorithm := range checksum.Algorithms {
-		if x.request.Header[algorithm.Header] == nil {
+		if !x.request.Header.Has(algorithm.Header) {
 			continue
 		}
 		if declared != nil {
@@ -165,7 +166,7 @@ func (x *exchange) receiveContent(version *objects.Version, isPart bool) error {
 	switch {
 	case err != nil:
 		return err
-	case body.Length < 0 || x.request.TransferEncoding == nil && x.getHeader("Content-Length") == "":
+	case body.Length < 0 || x.request.ContentLength == 0 && x.getHeader("Content-Length") == "":
 		return s3error.MissingContentLength.Errorf("The request needs a Content-Length header.")
 	case body.Length > maxUploadSize:
 		return s3error.EntityTooLarge.Errorf("The upload has %d bytes, expected at most %d.", body.Length, maxUploadSize)

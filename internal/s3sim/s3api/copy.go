@@ -12,6 +12,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/backend"
 	"duplexfs.dev/duplexfs/internal/s3sim/checksum"
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
@@ -27,7 +28,7 @@ func (x *exchange) findCopySource() (source *objects.Version, isDestination bool
 	escapedPath, rawQuery, _ := strings.Cut(header, "?")
 	// Amazon S3 decodes a plus sign in this header as a space.
 	path, pathError := url.QueryUnescape(escapedPath)
-	query, queryError := url.ParseQuery(rawQuery)
+	query, queryError := http1.ParseQuery(rawQuery)
 	bucketName, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if pathError != nil || queryError != nil || key == "" || validateKey(key) != nil {
 		return nil, false, s3error.InvalidArgument.Errorf("x-amz-copy-source is %q, expected the URL-encoded BUCKET/KEY.", header)

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/s3sim/backend"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/fault"
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 	"duplexfs.dev/duplexfs/internal/s3sim/sigv4"
@@ -40,13 +40,13 @@ type exchange struct {
 	*Handler
 	// ctx outlives the connection, because a real store also completes a write without its client.
 	ctx       context.Context
-	request   *http.Request
-	writer    http.ResponseWriter
-	query     url.Values
+	request   *http1.Request
+	response  *http1.Response
+	query     http1.Fields
 	requestID string
 
 	operation  *operation
-	signature  *sigv4.Signature
+	signature  sigv4.Signature
 	bucketName string
 	bucket     *backend.Bucket
 	key        string
@@ -59,8 +59,9 @@ type exchange struct {
 }
 
 // Serve answers request. ctx ends when the server stops.
-func (h *Handler) Serve(ctx context.Context, writer http.ResponseWriter, request *http.Request) {
-	x := &exchange{Handler: h, ctx: ctx, request: request, writer: writer, requestID: strconv.FormatUint(rand.Uint64(), 16)}
+func (h *Handler) Serve(ctx context.Context, response *http1.Response, request *http1.Request) {
+	x := &exchange{Handler: h, ctx: ctx, request: request, response: response}
+	x.requestID = strconv.FormatUint(rand.Uint64(), 16)
 	x.source = timedBody{body: request.Body, lastProgress: time.Now()}
 	x.setHeader("x-amz-request-id", x.requestID)
 	if err := x.serveRequest(); err != nil {
@@ -73,8 +74,8 @@ func (x *exchange) isWrite() bool {
 }
 
 func (x *exchange) serveRequest() (err error) {
-	x.bucketName, x.key, _ = strings.Cut(strings.TrimPrefix(x.request.URL.Path, "/"), "/")
-	if x.query, err = url.ParseQuery(x.request.URL.RawQuery); err != nil {
+	x.bucketName, x.key, _ = strings.Cut(strings.TrimPrefix(x.request.Path, "/"), "/")
+	if x.query, err = http1.ParseQuery(x.request.RawQuery); err != nil {
 		return s3error.InvalidURI.Errorf("The query string is malformed: %v.", err)
 	}
 	if err := validateKey(x.key); err != nil {
@@ -124,7 +125,7 @@ func (x *exchange) injectFaults(keys ...string) (err error) {
 		AccessKey: x.signature.AccessKey, Service: control.S3, Operation: x.operation.name, Keys: keys,
 		IsWrite:       x.isWrite(),
 		IsConditional: x.isConditionalWrite(),
-		Writer:        x.writer,
+		Response:      x.response,
 	})
 	return err
 }
@@ -146,17 +147,17 @@ func (x *exchange) newMutation(action objects.Action, key string, event objects.
 }
 
 // getHeader returns the request header name, which is in canonical form.
-func (x *exchange) getHeader(name string) string { return strings.Join(x.request.Header[name], ",") }
+func (x *exchange) getHeader(name string) string { return x.request.Header.Get(name) }
 
 // setHeader sets a response header, and keeps the letter case of name.
-func (x *exchange) setHeader(name, value string) { x.writer.Header()[name] = []string{value} }
+func (x *exchange) setHeader(name, value string) { x.response.Header.Set(name, value) }
 
 func (x *exchange) writeStatus(status int) error {
 	if x.losesReply {
 		return http.ErrAbortHandler
 	}
 	x.hasStatus = true
-	x.writer.WriteHeader(status)
+	x.response.Status = status
 	return nil
 }
 
@@ -167,7 +168,7 @@ func (x *exchange) writeXML(status int, document *xmlWriter) error {
 	if err := x.writeStatus(status); err != nil {
 		return err
 	}
-	_, err := document.WriteTo(x.writer)
+	_, err := document.WriteTo(x.response)
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -263,7 +264,8 @@ func (x *exchange) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	document := newXMLWriter("CompleteMultipartUploadResult", xmlNamespace).addText("Location", "http://"+x.request.Host+x.request.URL.EscapedPath())
+	location := url.URL{Scheme: "http", Host: x.getHeader("Host"), Path: x.request.Path}
+	document := newXMLWriter("CompleteMultipartUploadResult", xmlNamespace).addText("Location", location.String())
 	document.addText("Bucket", x.bucketName).addText("Key", x.key).addETag(version.Summary.ETag)
 	return x.writeXML(http.StatusOK, document.addChecksum(version).addChecksumType(version))
 }

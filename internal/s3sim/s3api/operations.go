@@ -79,15 +79,15 @@ func (x *exchange) findOperation() (*operation, error) {
 	requested := route{method: x.request.Method, isCopy: x.getHeader("X-Amz-Copy-Source") != ""}
 	switch {
 	case x.bucketName == "" && x.key != "":
-		return nil, s3error.InvalidURI.Errorf("The path %q has no bucket name.", x.request.URL.Path)
+		return nil, s3error.InvalidURI.Errorf("The path %q has no bucket name.", x.request.Path)
 	case x.key != "":
 		requested.resource = objectResource
 	case x.bucketName != "":
 		requested.resource = bucketResource
 	}
-	for name := range x.query {
-		if !isArgument(name) {
-			requested.subresource = strings.TrimPrefix(requested.subresource+"&"+name, "&")
+	for _, parameter := range x.query {
+		if !isArgument(parameter.Name) && parameter.Name != requested.subresource {
+			requested.subresource = strings.TrimPrefix(requested.subresource+"&"+parameter.Name, "&")
 		}
 	}
 	if found := operations[requested]; found != nil {

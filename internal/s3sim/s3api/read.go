@@ -3,13 +3,13 @@ package s3api
 import (
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/backend"
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
@@ -17,7 +17,7 @@ import (
 // byteRange is a range of an object.
 type byteRange struct{ offset, length int64 }
 
-func parseSelector(key string, query url.Values) (objects.Selector, error) {
+func parseSelector(key string, query http1.Fields) (objects.Selector, error) {
 	if !query.Has("versionId") {
 		return objects.CurrentVersion, nil
 	}
@@ -164,7 +164,7 @@ func (x *exchange) getObject() error {
 	if err := x.writeStatus(status); err != nil || !withBody {
 		return err
 	}
-	return x.Backend.ReadContent(x.ctx, x.writer, version, selected.offset, selected.length)
+	return x.Backend.ReadContent(x.ctx, x.response, version, selected.offset, selected.length)
 }
 
 func (x *exchange) setObjectHeaders(version *objects.Version) {
@@ -180,9 +180,10 @@ func (x *exchange) setObjectHeaders(version *objects.Version) {
 	if len(version.Tags) > 0 {
 		x.setHeader("x-amz-tagging-count", strconv.Itoa(len(version.Tags)))
 	}
-	for parameter, values := range x.query {
-		if name, isOverride := strings.CutPrefix(parameter, "response-"); isOverride && slices.Contains(contentHeaders, http.CanonicalHeaderKey(name)) {
-			x.writer.Header().Set(name, values[0])
+	for _, parameter := range x.query {
+		name, isOverride := strings.CutPrefix(parameter.Name, "response-")
+		if isOverride && slices.Contains(contentHeaders, http.CanonicalHeaderKey(name)) {
+			x.setHeader(http.CanonicalHeaderKey(name), x.query.Get(parameter.Name))
 		}
 	}
 }

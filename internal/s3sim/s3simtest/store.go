@@ -71,7 +71,7 @@ func Start(t testing.TB, options Options) *Store {
 			listener, err := s3sim.Listen(t.Context(), "127.0.0.1:0")
 			require.NoError(t, err)
 			store.listeners[node.ID()] = listener
-			return func(ctx context.Context) { server.Serve(ctx, listener) }
+			return func(ctx context.Context) { assert.NoError(t, server.Serve(ctx, listener)) }
 		},
 	})
 	store.Clients = store.NewClients(1, store.Root)

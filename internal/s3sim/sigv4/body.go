@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
 
@@ -21,9 +22,10 @@ const (
 	streamingSignedTrailer   = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"
 	streamingUnsignedTrailer = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
 
-	emptyHash        = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
-	maxTrailerLines  = 16
-	maxSmallBodySize = 1 << 20
+	emptyHash           = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+	maxTrailerLines     = 16
+	maxSmallBodySize    = 1 << 20
+	maxPreallocatedSize = 16 << 10
 )
 
 // Body is the decoded payload of a request. Its bytes are authentic once Read has returned io.EOF.
@@ -36,7 +38,7 @@ type Body struct {
 }
 
 // OpenBody returns the payload of request, whose encoded bytes come from source.
-func (s *Signature) OpenBody(request *http.Request, source io.Reader) (*Body, error) {
+func (s *Signature) OpenBody(request *http1.Request, source io.Reader) (*Body, error) {
 	switch s.payloadHash {
 	case unsignedPayload:
 		return &Body{Reader: source, Length: request.ContentLength}, nil
@@ -59,12 +61,22 @@ func (s *Signature) OpenBody(request *http.Request, source io.Reader) (*Body, er
 }
 
 // ReadVerifiedBody reads the small body of request, authenticates both, and returns the access key.
-func (v *Verifier) ReadVerifiedBody(writer http.ResponseWriter, request *http.Request, service string) (accessKey string, body []byte, err error) {
-	if body, err = io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSmallBodySize)); err != nil {
+func (v *Verifier) ReadVerifiedBody(request *http1.Request, service string) (accessKey string, body []byte, err error) {
+	buffer := bytes.NewBuffer(make([]byte, 0, min(request.ContentLength, maxPreallocatedSize)+bytes.MinRead))
+	_, err = buffer.ReadFrom(io.LimitReader(request.Body, maxSmallBodySize+1))
+	if err != nil {
 		return "", nil, s3error.IncompleteBody.Errorf("The request body cannot be read: %v.", err)
 	}
+	body = buffer.Bytes()
+	if len(body) > maxSmallBodySize {
+		return "", nil, s3error.IncompleteBody.Errorf("The request body exceeds %d bytes.", maxSmallBodySize)
+	}
+	query, err := http1.ParseQuery(request.RawQuery)
+	if err != nil {
+		return "", nil, s3error.InvalidURI.Errorf("The query string is malformed: %v.", err)
+	}
 	digest := sha256.Sum256(body)
-	signature, err := v.Verify(request, request.URL.Query(), service, hex.EncodeToString(digest[:]), time.Now())
+	signature, err := v.Verify(request, query, service, hex.EncodeToString(digest[:]), time.Now())
 	if err != nil {
 		return "", nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
 
@@ -24,9 +25,15 @@ const exampleSecretKey = "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"
 
 var exampleTime = time.Date(2013, time.May, 24, 0, 0, 0, 0, time.UTC)
 
-func verifyAndRead(request *http.Request, body string, now time.Time) ([]byte, error) {
+func verifyAndRead(original *http.Request, body string, now time.Time) ([]byte, error) {
+	request := &http1.Request{Method: original.Method, Path: original.URL.Path}
+	request.Header.Set("Host", original.Host)
+	for name, values := range original.Header {
+		request.Header.Set(name, strings.Join(values, ","))
+	}
+	query, _ := http1.ParseQuery(original.URL.RawQuery)
 	verifier := NewVerifier("us-east-1", func(accessKey string) (string, bool) { return exampleSecretKey, accessKey == "EXAMPLE" })
-	signature, err := verifier.Verify(request, request.URL.Query(), "s3", "", now)
+	signature, err := verifier.Verify(request, query, "s3", "", now)
 	if err != nil {
 		return nil, err
 	}

@@ -7,17 +7,18 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
-	"net/http"
+	"hash"
 	"net/mail"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/smithy-go/encoding/httpbinding"
 	"github.com/maypok86/otter/v2"
 
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 )
 
@@ -42,8 +43,15 @@ type Verifier struct {
 type scope struct {
 	accessKey, date, service string
 	// name is the credential without the access key.
-	name       string
-	signingKey []byte
+	name string
+	// signers holds a *signer for the scope's signing key.
+	signers sync.Pool
+}
+
+// signer keeps the keyed state of an HMAC and a buffer between requests.
+type signer struct {
+	mac    hash.Hash
+	buffer []byte
 }
 
 // Signature describes an authenticated request.
@@ -67,46 +75,60 @@ func NewVerifier(region string, findSecretKey func(accessKey string) (string, bo
 
 // Verify authenticates request for service at the time now. bodyHash is the hexadecimal SHA-256 of
 // a body that the caller has read. If it is empty, the caller reads the body through OpenBody.
-func (v *Verifier) Verify(request *http.Request, query url.Values, service, bodyHash string, now time.Time) (*Signature, error) {
-	signature, err := parseSignature(request, query)
+func (v *Verifier) Verify(
+	request *http1.Request, query http1.Fields, service, bodyHash string, now time.Time,
+) (signature Signature, err error) {
+	signature, err = parseSignature(request, query)
 	if err != nil {
-		return nil, err
+		return Signature{}, err
 	}
 	if signature.payloadHash = cmp.Or(bodyHash, signature.payloadHash); signature.payloadHash == "" {
-		return nil, s3error.InvalidRequest.Errorf("Missing required header for this request: x-amz-content-sha256.")
+		return Signature{}, s3error.InvalidRequest.Errorf(
+			"Missing required header for this request: x-amz-content-sha256.")
 	}
-	if signature.scope, err = v.getScope(signature.credential); err != nil {
-		return nil, err
+	signature.scope, err = v.getScope(signature.credential)
+	if err == nil {
+		err = signature.checkTime(now)
 	}
-	if err := signature.checkTime(now); err != nil {
-		return nil, err
+	if err == nil {
+		err = signature.checkRequest(request, query, service)
 	}
-	if signature.scope.service != service || signature.timestamp[:8] != signature.scope.date {
-		return nil, s3error.AuthorizationHeaderMalformed.Errorf("The scope is %q, expected date %s and service %s.",
-			signature.scope.name, signature.timestamp[:8], service)
-	}
-	canonical, err := signature.appendCanonicalRequest(make([]byte, 0, 2048), request, query)
 	if err != nil {
-		return nil, err
-	}
-	digest := sha256.Sum256(canonical)
-	if !signature.matches(signature.value, algorithm, "", digest[:]) {
-		return nil, s3error.SignatureDoesNotMatch.Errorf("The request signature does not match. The canonical request is %q.", string(canonical))
+		return Signature{}, err
 	}
 	signature.AccessKey = signature.scope.accessKey
 	return signature, nil
 }
 
-func parseSignature(request *http.Request, query url.Values) (*Signature, error) {
+func (s *Signature) checkRequest(request *http1.Request, query http1.Fields, service string) error {
+	if s.scope.service != service || s.timestamp[:8] != s.scope.date {
+		return s3error.AuthorizationHeaderMalformed.Errorf("The scope is %q, expected date %s and service %s.",
+			s.scope.name, s.timestamp[:8], service)
+	}
+	signer := s.scope.signers.Get().(*signer)
+	defer s.scope.signers.Put(signer)
+	canonical, err := s.appendCanonicalRequest(signer.buffer[:0], request, query)
+	if err != nil {
+		return err
+	}
+	digest := sha256.Sum256(canonical)
+	if !s.matches(s.value, algorithm, "", digest[:]) {
+		return s3error.SignatureDoesNotMatch.Errorf(
+			"The request signature does not match. The canonical request is %q.", string(canonical))
+	}
+	return nil
+}
+
+func parseSignature(request *http1.Request, query http1.Fields) (Signature, error) {
 	authorization := request.Header.Get("Authorization")
 	if authorization == "" {
 		return parsePresignedURL(request, query)
 	}
 	fields, isSupported := strings.CutPrefix(authorization, algorithm+" ")
 	if !isSupported {
-		return nil, s3error.InvalidRequest.Errorf("The authorization mechanism is not supported. Use %s.", algorithm)
+		return Signature{}, s3error.InvalidRequest.Errorf("The authorization mechanism is not supported. Use %s.", algorithm)
 	}
-	signature := &Signature{timestamp: request.Header.Get("X-Amz-Date"), payloadHash: request.Header.Get("X-Amz-Content-Sha256")}
+	signature := Signature{timestamp: request.Header.Get("X-Amz-Date"), payloadHash: request.Header.Get("X-Amz-Content-Sha256")}
 	if signature.timestamp == "" {
 		if date, err := mail.ParseDate(request.Header.Get("Date")); err == nil {
 			signature.timestamp = date.UTC().Format(timeFormat)
@@ -123,21 +145,21 @@ func parseSignature(request *http.Request, query url.Values) (*Signature, error)
 		}
 	}
 	if signature.credential == "" || signature.signedHeaders == "" || signature.value == "" {
-		return nil, s3error.AuthorizationHeaderMalformed.Errorf("The Authorization header needs Credential, SignedHeaders and Signature.")
+		return Signature{}, s3error.AuthorizationHeaderMalformed.Errorf("The Authorization header needs Credential, SignedHeaders and Signature.")
 	}
 	return signature, nil
 }
 
-func parsePresignedURL(request *http.Request, query url.Values) (*Signature, error) {
+func parsePresignedURL(request *http1.Request, query http1.Fields) (Signature, error) {
 	if !query.Has("X-Amz-Algorithm") {
-		return nil, s3error.AccessDenied.Errorf("The request has no %s signature.", algorithm)
+		return Signature{}, s3error.AccessDenied.Errorf("The request has no %s signature.", algorithm)
 	}
 	seconds, err := strconv.ParseInt(query.Get("X-Amz-Expires"), 10, 32)
 	expiry := time.Duration(seconds) * time.Second
 	if err != nil || expiry > maxExpiry || query.Get("X-Amz-Algorithm") != algorithm {
-		return nil, s3error.AuthorizationQueryParametersError.Errorf("Expected X-Amz-Algorithm=%s and an X-Amz-Expires of at most %.0f.", algorithm, maxExpiry.Seconds())
+		return Signature{}, s3error.AuthorizationQueryParametersError.Errorf("Expected X-Amz-Algorithm=%s and an X-Amz-Expires of at most %.0f.", algorithm, maxExpiry.Seconds())
 	}
-	return &Signature{
+	return Signature{
 		credential:    query.Get("X-Amz-Credential"),
 		timestamp:     query.Get("X-Amz-Date"),
 		signedHeaders: query.Get("X-Amz-SignedHeaders"),
@@ -152,6 +174,7 @@ func (v *Verifier) getScope(credential string) (*scope, error) {
 	if cached, isCached := v.scopes.GetIfPresent(credential); isCached {
 		return cached, nil
 	}
+	credential = strings.Clone(credential) // The cache must not retain the request.
 	parts := strings.Split(credential, "/")
 	if len(parts) != 5 || parts[4] != "aws4_request" {
 		return nil, s3error.AuthorizationHeaderMalformed.Errorf("The credential is %q, expected ACCESS_KEY/DATE/REGION/SERVICE/aws4_request.", credential)
@@ -167,7 +190,8 @@ func (v *Verifier) getScope(credential string) (*scope, error) {
 	for _, part := range parts[1:] {
 		signingKey = computeHMAC(signingKey, []byte(part))
 	}
-	parsed := &scope{parts[0], parts[1], parts[3], credential[len(parts[0])+1:], signingKey}
+	parsed := &scope{accessKey: parts[0], date: parts[1], service: parts[3], name: credential[len(parts[0])+1:]}
+	parsed.signers.New = func() any { return &signer{hmac.New(sha256.New, signingKey), make([]byte, 0, 2048)} }
 	v.scopes.Set(credential, parsed)
 	return parsed, nil
 }
@@ -187,15 +211,13 @@ func (s *Signature) checkTime(now time.Time) error {
 	return nil
 }
 
-func (s *Signature) appendCanonicalRequest(buffer []byte, request *http.Request, query url.Values) ([]byte, error) {
-	buffer = appendStrings(buffer, request.Method, "\n", escapeText(request.URL.Path, false), "\n")
+func (s *Signature) appendCanonicalRequest(buffer []byte, request *http1.Request, query http1.Fields) ([]byte, error) {
+	buffer = appendStrings(buffer, request.Method, "\n", escapeText(request.Path, false), "\n")
 
 	parameters := make([][2]string, 0, 16)
-	for name, values := range query {
-		for _, value := range values {
-			if name != "X-Amz-Signature" {
-				parameters = append(parameters, [2]string{escapeText(name, true), escapeText(value, true)})
-			}
+	for _, field := range query {
+		if field.Name != "X-Amz-Signature" {
+			parameters = append(parameters, [2]string{escapeText(field.Name, true), escapeText(field.Value, true)})
 		}
 	}
 	slices.SortFunc(parameters, func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
@@ -218,41 +240,41 @@ func escapeText(text string, escapesSlash bool) string {
 	return text
 }
 
-func (s *Signature) appendCanonicalHeaders(buffer []byte, request *http.Request) ([]byte, error) {
-	type header struct {
-		name           string
-		values         []string
-		needsSignature bool
-	}
-	// net/http moves these two headers out of request.Header.
-	headers := append(make([]header, 0, 32), header{"Host", []string{request.Host}, true}, header{"Transfer-Encoding", request.TransferEncoding, false})
-	for name, values := range request.Header {
-		headers = append(headers, header{name, values, strings.HasPrefix(name, "X-Amz-") && name != "X-Amz-Content-Sha256"})
-	}
+func (s *Signature) appendCanonicalHeaders(buffer []byte, request *http1.Request) ([]byte, error) {
+	isSigned := append(make([]bool, 0, 32), make([]bool, len(request.Header))...)
 	for name := range strings.SplitSeq(s.signedHeaders, ";") {
 		buffer = appendStrings(buffer, name, ":")
-		for index := range headers {
-			if candidate := &headers[index]; len(candidate.name) == len(name) && strings.EqualFold(candidate.name, name) {
-				candidate.needsSignature = false
-				buffer = append(buffer, collapseSpaces(strings.Join(candidate.values, ","))...)
+		for index, header := range request.Header {
+			if len(header.Name) == len(name) && strings.EqualFold(header.Name, name) {
+				isSigned[index] = true
+				buffer = append(buffer, collapseSpaces(header.Value)...)
+				break
 			}
 		}
 		buffer = append(buffer, '\n')
 	}
-	for index := range headers {
-		if headers[index].needsSignature {
-			return nil, s3error.AccessDenied.Errorf("The header %s is present but not signed.", strings.ToLower(headers[index].name))
+	for index, header := range request.Header {
+		if !isSigned[index] && needsSignature(header.Name) {
+			return nil, s3error.AccessDenied.Errorf("The header %s is present but not signed.", strings.ToLower(header.Name))
 		}
 	}
 	return buffer, nil
 }
 
+func needsSignature(header string) bool {
+	return header == "Host" || strings.HasPrefix(header, "X-Amz-") && header != "X-Amz-Content-Sha256"
+}
+
 // matches reports whether value is the signature of digest. chain precedes the digest in the string
 // to sign, and links an aws-chunked frame to the previous one.
 func (s *Signature) matches(value, signatureType, chain string, digest []byte) bool {
-	toSign := appendStrings(make([]byte, 0, 192+len(chain)), signatureType, "\n", s.timestamp, "\n", s.scope.name, "\n", chain)
-	expected := hex.AppendEncode(make([]byte, 0, 2*sha256.Size), computeHMAC(s.scope.signingKey, hex.AppendEncode(toSign, digest)))
-	return hmac.Equal(expected, []byte(value))
+	signer := s.scope.signers.Get().(*signer)
+	defer s.scope.signers.Put(signer)
+	toSign := appendStrings(signer.buffer[:0], signatureType, "\n", s.timestamp, "\n", s.scope.name, "\n", chain)
+	signer.mac.Reset()
+	signer.mac.Write(hex.AppendEncode(toSign, digest))
+	expected := hex.AppendEncode(make([]byte, 0, 2*sha256.Size), signer.mac.Sum(signer.buffer[:0]))
+	return hmac.Equal(expected, append(signer.buffer[:0], value...))
 }
 
 func computeHMAC(key, message []byte) []byte {

@@ -7,12 +7,12 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/fault"
 	"duplexfs.dev/duplexfs/internal/s3sim/feed"
+	"duplexfs.dev/duplexfs/internal/s3sim/http1"
 	"duplexfs.dev/duplexfs/internal/s3sim/s3error"
 	"duplexfs.dev/duplexfs/internal/s3sim/sigv4"
 )
@@ -42,14 +42,14 @@ type Handler struct {
 }
 
 // IsRequest reports whether request is for SQS.
-func IsRequest(request *http.Request) bool {
+func IsRequest(request *http1.Request) bool {
 	return request.Method == http.MethodPost && strings.HasPrefix(request.Header.Get("X-Amz-Target"), targetPrefix)
 }
 
 // Serve answers request. ctx ends when the server stops.
-func (h *Handler) Serve(ctx context.Context, writer http.ResponseWriter, request *http.Request) {
+func (h *Handler) Serve(ctx context.Context, response *http1.Response, request *http1.Request) {
 	status := http.StatusOK
-	body, err := h.serveRequest(ctx, writer, request)
+	body, err := h.serveRequest(ctx, response, request)
 	if errors.Is(err, http.ErrAbortHandler) {
 		panic(http.ErrAbortHandler)
 	}
@@ -61,14 +61,11 @@ func (h *Handler) Serve(ctx context.Context, writer http.ResponseWriter, request
 		status = failure.Code.GetHTTPStatus()
 		body, _ = json.Marshal(map[string]string{"__type": "com.amazonaws.sqs#" + string(failure.Code), "message": failure.Message})
 	}
-	writer.Header().Set("Content-Type", "application/x-amz-json-1.0")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	writer.WriteHeader(status)
-	_, _ = writer.Write(body) // An error means that the client has left.
+	response.SendDocument(status, "application/x-amz-json-1.0", body)
 }
 
-func (h *Handler) serveRequest(ctx context.Context, writer http.ResponseWriter, request *http.Request) ([]byte, error) {
-	accessKey, body, err := h.Verifier.ReadVerifiedBody(writer, request, string(control.SQS))
+func (h *Handler) serveRequest(ctx context.Context, response *http1.Response, request *http1.Request) ([]byte, error) {
+	accessKey, body, err := h.Verifier.ReadVerifiedBody(request, string(control.SQS))
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +74,7 @@ func (h *Handler) serveRequest(ctx context.Context, writer http.ResponseWriter, 
 	if serve == nil {
 		return nil, unsupportedOperation.Errorf("The simulated store does not implement %q.", name)
 	}
-	parsed := &parameters{host: request.Host, writer: writer}
+	parsed := &parameters{host: request.Header.Get("Host"), response: response}
 	if err := json.Unmarshal(body, parsed); err != nil {
 		return nil, invalidParameterValue.Errorf("The request body is malformed: %v.", err)
 	}
@@ -85,14 +82,14 @@ func (h *Handler) serveRequest(ctx context.Context, writer http.ResponseWriter, 
 		return nil, queueDoesNotExist.Errorf("The queue %q does not exist.", parsed.QueueURL)
 	}
 	losesReply, err := h.Injector.Inject(ctx, &fault.Request{
-		AccessKey: accessKey, Service: control.SQS, Operation: name, Writer: writer,
+		AccessKey: accessKey, Service: control.SQS, Operation: name, Response: response,
 	})
 	if err != nil {
 		return nil, err
 	}
-	response, err := serve(h, ctx, parsed)
+	result, err := serve(h, ctx, parsed)
 	if losesReply {
 		return nil, http.ErrAbortHandler
 	}
-	return response, err
+	return result, err
 }

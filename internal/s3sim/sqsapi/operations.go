@@ -3,7 +3,6 @@ package sqsapi
 import (
 	"context"
 	"encoding/json"
-	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
@@ -39,8 +38,8 @@ type parameters struct {
 
 	AttributeNames, MessageSystemAttributeNames []string
 
-	host   string
-	writer http.ResponseWriter
+	host     string
+	response *http1.Response
 }
 
 type entry struct {
@@ -106,7 +105,7 @@ func (h *Handler) receiveMessages(ctx context.Context, request *parameters) ([]b
 	}
 	messages := h.Feed.Receive(ctx, feed.Poll{
 		Limit: limit, Visibility: visibility, Wait: time.Duration(waitSeconds) * time.Second,
-		IsAbandoned: func() bool { return http1.IsDisconnected(request.writer) },
+		IsAbandoned: request.response.IsDisconnected,
 	})
 	return h.encodeMessages(messages, request), nil
 }
