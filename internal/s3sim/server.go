@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
@@ -31,7 +30,11 @@ import (
 	"duplexfs.dev/duplexfs/internal/s3sim/sqsapi"
 )
 
-const createRetryInterval = 200 * time.Millisecond
+const (
+	createRetryInterval = 200 * time.Millisecond
+	// writeCacheBytes holds about a second of the user's peak. Most reads are of objects that change that often.
+	writeCacheBytes = 192 << 20
+)
 
 var errBucketExists = errors.New("the bucket exists")
 
@@ -60,11 +63,12 @@ func NewServer(node *shard.Node, config Config) (server *Server, err error) {
 	if server.chunks, err = chunk.Open(node); err != nil {
 		return nil, err
 	}
+	server.chunks.EnableWriteCache(writeCacheBytes)
 	verifier := sigv4.NewVerifier(config.Region, config.Root.FindSecretKey)
 	injector := fault.NewInjector(server.getFaults, func() int { return node.Router().Topology().CountActiveNodes() })
 	server.s3 = s3api.Handler{
 		Region: config.Region, Verifier: verifier, Injector: injector, LostEventLog: config.LostEventLog,
-		Backend: backend.New(node, server.chunks, server.choosePackShard), Catalog: backend.NewCatalog(node, server.announceRevision),
+		Backend: backend.New(node, server.chunks, server.isLocal), Catalog: backend.NewCatalog(node, server.announceRevision),
 	}
 	server.sqs = sqsapi.Handler{
 		Region: config.Region, Bucket: config.Bucket, Queue: config.Queue, Verifier: verifier, Injector: injector,
@@ -81,12 +85,8 @@ func (s *Server) getFaults() *control.Faults {
 	return &s.profile
 }
 
-// choosePackShard prefers a shard that this node leads, which saves one transfer of the pack.
-func (s *Server) choosePackShard() statemachine.ShardID {
-	if leaders := s.node.ListLeaders(); len(leaders) > 0 {
-		return leaders[rand.IntN(len(leaders))].Shard
-	}
-	return statemachine.ShardID(rand.IntN(s.node.ShardCount()) + 1)
+func (s *Server) isLocal(shard statemachine.ShardID) bool {
+	return s.node.Router().GetLeader(shard) == s.node.ID()
 }
 
 // Listen opens a TCP listener that other nodes on this machine can share. The kernel spreads

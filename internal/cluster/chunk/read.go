@@ -27,6 +27,10 @@ func (s *Store) Read(ctx context.Context, ref chunkref.Ref, offset, length uint6
 	if err := s.validateRange(request); err != nil {
 		return nil, err
 	}
+	data := s.cache.findRange(request)
+	if data != nil {
+		return data, nil
+	}
 	data, err := s.readAnyCopy(ctx, request)
 	if err != nil {
 		// One search can miss a chunk that moves from a later node to an earlier one.

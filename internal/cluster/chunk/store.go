@@ -58,6 +58,7 @@ type refSet map[chunkref.Ref]bool
 type Store struct {
 	node         *shard.Node
 	files        *fileStore
+	cache        writeCache
 	gracePeriod  time.Duration
 	passInterval time.Duration
 
@@ -153,7 +154,7 @@ func (s *Store) writeLocal(ctx context.Context, ref chunkref.Ref, data []byte, i
 	}
 	defer s.diskWrites.Release(1)
 	// Fault injection buffers writes in unaligned memory.
-	bypassCache := !isOrigin && len(data) >= minDirectBytes && !s.node.Config().FaultInjection
+	bypassCache := (!isOrigin || s.cache.isEnabled()) && len(data) >= minDirectBytes && !s.node.Config().FaultInjection
 	if err := s.files.writeChunk(ref, data, bypassCache); err != nil {
 		code := status.Unavailable
 		if errors.Is(err, syscall.ENOSPC) {
@@ -162,6 +163,7 @@ func (s *Store) writeLocal(ctx context.Context, ref chunkref.Ref, data []byte, i
 		return status.Errorf(code, "write a chunk on node %d: %v", s.node.ID(), err)
 	}
 	s.damaged.Delete(ref)
+	s.cache.addChunk(ref, data)
 	writtenBytes.Add(float64(len(data)))
 	return nil
 }

@@ -30,9 +30,9 @@ type directoryKey struct {
 
 // Backend is safe for concurrent use. Calls can wait until Run is running.
 type Backend struct {
-	caller       statemachine.Caller
-	chunks       Chunks
-	getPackShard func() statemachine.ShardID
+	caller  statemachine.Caller
+	chunks  Chunks
+	isLocal func(statemachine.ShardID) bool
 	// queues is indexed by shard id minus 1.
 	queues []chan []*submission
 	writes *intake[*submission]
@@ -46,11 +46,11 @@ type Backend struct {
 	splits        *otter.Cache[directoryKey, *objects.Directory]
 }
 
-// New returns a Backend for the shards of caller. getPackShard selects the shard of each pack.
-func New(caller statemachine.Caller, chunks Chunks, getPackShard func() statemachine.ShardID) *Backend {
+// New returns a Backend for the shards of caller. isLocal tells whether this node probably leads a shard.
+func New(caller statemachine.Caller, chunks Chunks, isLocal func(statemachine.ShardID) bool) *Backend {
 	backend := &Backend{
 		caller:        caller,
-		getPackShard:  getPackShard,
+		isLocal:       isLocal,
 		chunks:        chunks,
 		writes:        newIntake[*submission](maxWriteDelay),
 		reads:         newIntake[*lookup](maxReadDelay),

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -107,6 +108,28 @@ func TestConcurrentRequestsGetTheirOwnResults(t *testing.T) {
 			assert.NoError(t, err)
 			assert.EqualValues(t, len(makeBody(index)), summary.Size)
 			assertBody(t, backend, index)
+		})
+	}
+	clients.Wait()
+}
+
+func TestListingsThatOverfillOneBatchAreAllAnswered(t *testing.T) {
+	const keyCount = 900
+	backend, bucket := startBackend(t, newCaller()), &Bucket{ID: 1}
+	var puts []objects.Mutation
+	for index := range keyCount {
+		puts = append(puts, newPut(bucket, fmt.Sprintf("directory/%d", index)))
+	}
+	_, err := backend.MutateAll(t.Context(), puts)
+	require.NoError(t, err)
+	require.False(t, backend.isLocal(backend.getShard(&puts[0].Name)))
+	backend.reads.delay, backend.reads.windowStart = quietInterval, time.Now()
+	var clients sync.WaitGroup
+	for index := range 20 {
+		clients.Go(func() {
+			entries, _, err := backend.List(t.Context(), bucket, ListQuery{Prefix: "directory/", Limit: keyCount - index})
+			assert.NoError(t, err)
+			assert.Len(t, entries, keyCount-index)
 		})
 	}
 	clients.Wait()

@@ -19,8 +19,8 @@ const (
 	quietInterval = 10 * time.Millisecond
 
 	// A round that reaches either limit starts at once.
-	roundBytes = 2 << 20
-	roundKeys  = 128
+	roundBytes = 3 << 20
+	roundKeys  = 256
 
 	maxPendingRequests = 16384
 )

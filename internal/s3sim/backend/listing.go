@@ -149,7 +149,7 @@ type shardCursor struct {
 
 func (b *Backend) fetchPage(ctx context.Context, cursor *shardCursor) error {
 	request := cursor.request
-	response, err := callShard(ctx, b.caller, objects.ListEntries.Operation, cursor.shard, &request)
+	response, err := b.listShard(ctx, cursor.shard, request)
 	if err != nil {
 		return err
 	}

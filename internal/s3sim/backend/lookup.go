@@ -3,74 +3,128 @@ package backend
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 )
 
-// maxReadDelay is short, because a gateway reads an object's metadata while a file is being opened.
-const maxReadDelay = 2 * time.Millisecond
+const (
+	// maxReadDelay is short, because a gateway reads an object's metadata while a file is being opened.
+	maxReadDelay = 2 * time.Millisecond
 
-// lookup is one request of a read round.
+	maxBatchLookups    = 128
+	maxIdleReadWorkers = 16
+)
+
+// lookup is one read of a shard. Exactly one of its requests is set.
 type lookup struct {
-	request  *objects.GetRequest
-	done     chan struct{}
-	response objects.GetResponse
-	err      error
+	shard       statemachine.ShardID
+	getRequest  *objects.GetRequest
+	listRequest *objects.ListRequest
+
+	done        chan struct{}
+	getResponse objects.GetResponse
+	// listResponse stays nil if earlier listings have filled the batch's response.
+	listResponse *objects.ListResponse
+	err          error
 }
 
 // GetVersion returns the selected object version or delete marker, or nil.
 func (b *Backend) GetVersion(ctx context.Context, request *objects.GetRequest) (*objects.Version, error) {
 	for {
-		pending := &lookup{request: request, done: make(chan struct{})}
-		if b.reads.tryBypass() {
-			b.runLookups(ctx, b.getShard(&request.Name), []*lookup{pending})
-		} else if err := b.reads.addRequest(pending, 1, 0); err != nil {
+		pending := &lookup{shard: b.getShard(&request.Name), getRequest: request}
+		err := b.runLookup(ctx, pending)
+		if err != nil {
 			return nil, err
 		}
-		select {
-		case <-pending.done:
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if !pending.getResponse.IsMisrouted {
+			return pending.getResponse.Version, nil
 		}
-		if !pending.response.IsMisrouted {
-			return pending.response.Version, pending.err
-		}
-		if err := b.loadSplit(ctx, &request.Name); err != nil {
+		err = b.loadSplit(ctx, &request.Name)
+		if err != nil {
 			return nil, err
 		}
+	}
+}
+
+func (b *Backend) listShard(
+	ctx context.Context, shard statemachine.ShardID, request objects.ListRequest,
+) (*objects.ListResponse, error) {
+	pending := &lookup{shard: shard, listRequest: &request}
+	err := b.runLookup(ctx, pending)
+	if err != nil {
+		return nil, err
+	}
+	if pending.listResponse == nil {
+		b.sendLookups(ctx, []*lookup{pending})
+	}
+	return pending.listResponse, pending.err
+}
+
+// runLookup joins a round only to share a message, so never for a shard that this node leads.
+func (b *Backend) runLookup(ctx context.Context, pending *lookup) error {
+	if b.isLocal(pending.shard) || b.reads.tryBypass() {
+		b.sendLookups(ctx, []*lookup{pending})
+		return pending.err
+	}
+	pending.done = make(chan struct{})
+	err := b.reads.addRequest(pending, 1, 0)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-pending.done:
+		return pending.err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
 func (b *Backend) runReadRounds(ctx context.Context) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for round := range b.reads.takeRounds(ctx) {
-		byShard := map[statemachine.ShardID][]*lookup{}
-		for _, pending := range round {
-			shard := b.getShard(&pending.request.Name)
-			byShard[shard] = append(byShard[shard], pending)
+	// A new goroutine for each call would grow its stack each time.
+	calls := workqueue.NewPool(workqueue.Unlimited, maxIdleReadWorkers, func(lookups []*lookup) {
+		b.sendLookups(ctx, lookups)
+		for _, pending := range lookups {
+			close(pending.done)
 		}
-		for shard, lookups := range byShard {
-			for batch := range slices.Chunk(lookups, roundKeys) {
-				calls.Go(func() { b.runLookups(ctx, shard, batch) })
+	})
+	defer calls.Wait()
+	defer calls.Close()
+	byShard := make([][]*lookup, len(b.queues))
+	for round := range b.reads.takeRounds(ctx) {
+		for _, pending := range round {
+			byShard[pending.shard-1] = append(byShard[pending.shard-1], pending)
+		}
+		for _, lookups := range byShard {
+			for batch := range slices.Chunk(lookups, maxBatchLookups) {
+				calls.Submit(batch)
 			}
 		}
+		clear(byShard)
 	}
 }
 
-func (b *Backend) runLookups(ctx context.Context, shard statemachine.ShardID, lookups []*lookup) {
-	batch := &objects.GetBatch{Requests: make([]*objects.GetRequest, len(lookups))}
-	for index, pending := range lookups {
-		batch.Requests[index] = pending.request
-	}
-	response, err := callShard(ctx, b.caller, objects.GetVersions.Operation, shard, batch)
-	for index, pending := range lookups {
-		if pending.err = err; err == nil {
-			pending.response = response.Responses[index]
+// sendLookups sets the results of lookups, which have the same shard.
+func (b *Backend) sendLookups(ctx context.Context, lookups []*lookup) {
+	batch := &objects.ReadBatch{}
+	for _, pending := range lookups {
+		if pending.getRequest != nil {
+			batch.Gets = append(batch.Gets, pending.getRequest)
+		} else {
+			batch.Lists = append(batch.Lists, pending.listRequest)
 		}
-		close(pending.done)
+	}
+	response, err := callShard(ctx, b.caller, objects.Read.Operation, lookups[0].shard, batch)
+	for _, pending := range lookups {
+		switch {
+		case err != nil:
+			pending.err = err
+		case pending.getRequest != nil:
+			pending.getResponse, response.Gets = response.Gets[0], response.Gets[1:]
+		case len(response.Lists) > 0:
+			pending.listResponse, response.Lists = response.Lists[0], response.Lists[1:]
+		}
 	}
 }

@@ -50,7 +50,7 @@ type testContext interface {
 }
 
 func startBackend(t testContext, caller statemachine.Caller) *Backend {
-	backend := New(caller, &memoryChunks{caller: caller}, func() statemachine.ShardID { return 1 })
+	backend := New(caller, &memoryChunks{caller: caller}, func(shard statemachine.ShardID) bool { return shard == 1 })
 	var running sync.WaitGroup
 	ctx := t.Context()
 	running.Go(func() { backend.Run(ctx) })

@@ -71,7 +71,7 @@ func (b *Backend) packBodies(ctx context.Context, round []*submission) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, packTimeout)
 	defer cancel()
-	ref, err := b.chunks.Write(ctx, b.getPackShard(), bytes.Join(bodies, nil))
+	ref, err := b.chunks.Write(ctx, b.choosePackShard(), bytes.Join(bodies, nil))
 	if err != nil {
 		return
 	}
@@ -82,6 +82,17 @@ func (b *Backend) packBodies(ctx context.Context, round []*submission) {
 		version.Content = objects.Content{Extents: []objects.Extent{extent}}
 		mutation.Version = &version
 	}
+}
+
+// choosePackShard prefers a shard that this node leads, which saves one transfer of the pack.
+func (b *Backend) choosePackShard() statemachine.ShardID {
+	indexes := rand.Perm(len(b.queues))
+	for _, index := range indexes {
+		if b.isLocal(statemachine.ShardID(index + 1)) {
+			return statemachine.ShardID(index + 1)
+		}
+	}
+	return statemachine.ShardID(indexes[0] + 1)
 }
 
 func (b *Backend) distributeRound(round []*submission) {

@@ -3,8 +3,8 @@
 package feed
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,12 +15,17 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 )
 
 const (
 	receiveTimeout = time.Second
 	callTimeout    = 5 * time.Second
+	// The updates that arrive within updateDelay share a call to their shard's leader.
+	updateDelay          = 10 * time.Millisecond
+	maxUpdateBatchLength = 256
 	// minimumWait lets a short poll find a message, after the leader's next tick.
 	minimumWait = 3 * tickInterval
 )
@@ -34,8 +39,9 @@ type Service struct {
 	// Each shard has one token. It is in readyShards while the shard is believed to have a visible
 	// message, with a Receive call that asks the shard, or with the shard's watcher.
 	readyShards chan statemachine.ShardID
-	// watchers is indexed by shard id minus 1.
+	// watchers and updaters are indexed by shard id minus 1.
 	watchers []chan struct{}
+	updaters []*workqueue.Batcher[Update, struct{}]
 }
 
 // NewService registers the feed on node.
@@ -45,7 +51,8 @@ func NewService(node *shard.Node, getFaults func() *control.Faults) *Service {
 		getFaults:   getFaults,
 		readyShards: make(chan statemachine.ShardID, node.ShardCount()),
 	}
-	for range node.ShardCount() {
+	for index := range node.ShardCount() {
+		service.updaters = append(service.updaters, service.newUpdater(statemachine.ShardID(index+1)))
 		service.watchers = append(service.watchers, make(chan struct{}, 1))
 	}
 	service.registerHandlers()
@@ -121,18 +128,29 @@ func (s *Service) receiveFromShard(ctx context.Context, request *receiveRequest)
 	return response.Messages
 }
 
-// ApplyUpdates deletes or hides messages. It ignores a message that is already deleted.
-func (s *Service) ApplyUpdates(ctx context.Context, updates []Update) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	byShard := map[statemachine.ShardID][]Update{}
-	for _, update := range updates {
-		byShard[update.Handle.Shard] = append(byShard[update.Handle.Shard], update)
-	}
-	var failure error
-	for id, updates := range byShard {
+func (s *Service) newUpdater(id statemachine.ShardID) *workqueue.Batcher[Update, struct{}] {
+	return workqueue.NewBatcher(updateDelay, maxUpdateBatchLength, func(updates []Update) ([]struct{}, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+		defer cancel()
 		_, err := membership.CallShard(ctx, s.node.Router(), id, updateMethod, &updateRequest{id, updates})
-		failure = errors.Join(failure, err)
+		return make([]struct{}, len(updates)), err
+	})
+}
+
+// ApplyUpdates deletes or hides messages. It ignores a message that is already deleted.
+func (s *Service) ApplyUpdates(ctx context.Context, updates []Update) (failure error) {
+	results := make([]workqueue.Future[struct{}], 0, len(updates))
+	for _, update := range updates {
+		id := update.Handle.Shard
+		if id < 1 || int(id) > len(s.updaters) {
+			failure = status.Errorf(status.InvalidArgument, "shard is %d, expected 1 to %d", id, len(s.updaters))
+			continue
+		}
+		results = append(results, s.updaters[id-1].Add(update))
+	}
+	for _, result := range results {
+		_, err := result.Wait(ctx)
+		failure = cmp.Or(failure, err)
 	}
 	return failure
 }

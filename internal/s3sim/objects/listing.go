@@ -29,7 +29,7 @@ func MakePositionAfter(listing Listing, key string, rank Rank) string {
 	return string(append(appendOrder([]byte(key), rank), 0))
 }
 
-func listEntries(view *statemachine.View, request *ListRequest) (*ListResponse, error) {
+func listEntries(view *statemachine.View, request *ListRequest) *ListResponse {
 	response := &ListResponse{}
 	if GetHomeShard(request.Prefix, view.ShardCount) == view.Shard {
 		response.IsSpread = getDirectory(view, request.Bucket, request.Prefix) != nil
@@ -38,7 +38,7 @@ func listEntries(view *statemachine.View, request *ListRequest) (*ListResponse, 
 		response.Entries = append(response.Entries, entry)
 		return len(response.Entries) < request.Limit
 	})
-	return response, nil
+	return response
 }
 
 // scanEntries visits the entries of request in order, ignoring its Limit. If visit returns false,

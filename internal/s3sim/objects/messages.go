@@ -3,7 +3,7 @@ package objects
 import "duplexfs.dev/duplexfs/internal/s3sim/s3error"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple Name Condition Mutation Result Batch BatchResponse session GetRequest GetResponse GetBatch GetBatchResponse
+//msgp:vartuple Name Condition Mutation Result Batch BatchResponse session GetRequest GetResponse ReadBatch ReadBatchResponse
 //msgp:vartuple ListRequest ListEntry ListResponse UploadRequest UploadResponse Directory EventNumbers Catalog
 //msgp:replace s3error.Code with:string
 //msgp:replace Rank with:uint64
@@ -116,11 +116,18 @@ type GetResponse struct {
 	IsMisrouted bool
 }
 
-// GetBatch holds the requests for one shard.
-type GetBatch struct{ Requests []*GetRequest }
+// ReadBatch holds the requests for one shard.
+type ReadBatch struct {
+	Gets  []*GetRequest
+	Lists []*ListRequest
+}
 
-// GetBatchResponse has one response for each request.
-type GetBatchResponse struct{ Responses []GetResponse }
+// ReadBatchResponse has one response for each GetRequest.
+type ReadBatchResponse struct {
+	Gets []GetResponse
+	// Lists answers the first ListRequest, and further ones until they have maxBatchEntries entries.
+	Lists []*ListResponse
+}
 
 // Listing selects what a ListRequest lists.
 type Listing uint8

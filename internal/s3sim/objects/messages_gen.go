@@ -468,251 +468,6 @@ func (z *EventNumbers) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *GetBatch) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
-	for za0001 := range z.Requests {
-		if z.Requests[za0001] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			// array header, size 3
-			o = append(o, 0x93)
-			o, err = z.Requests[za0001].Name.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Requests", za0001, "Name")
-				return
-			}
-			o = msgp.AppendUint64(o, uint64(z.Requests[za0001].Selector))
-			o = msgp.AppendBool(o, z.Requests[za0001].WithBody)
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *GetBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Requests")
-			return
-		}
-		if cap(z.Requests) >= int(zb0002) {
-			z.Requests = (z.Requests)[:zb0002]
-		} else {
-			z.Requests = make([]*GetRequest, zb0002)
-		}
-		for za0001 := range z.Requests {
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Requests[za0001] = nil
-			} else {
-				if z.Requests[za0001] == nil {
-					z.Requests[za0001] = new(GetRequest)
-				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Requests", za0001)
-					return
-				}
-				for zb0003 > 0 {
-					bts, err = z.Requests[za0001].Name.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Requests", za0001, "Name")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					{
-						var zb0004 uint64
-						zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Requests", za0001, "Selector")
-							return
-						}
-						z.Requests[za0001].Selector = Selector(zb0004)
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					z.Requests[za0001].WithBody, bts, err = msgp.ReadBoolBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Requests", za0001, "WithBody")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					for ; zb0003 > 0; zb0003-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *GetBatch) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Requests {
-		if z.Requests[za0001] == nil {
-			s += msgp.NilSize
-		} else {
-			s += 1 + z.Requests[za0001].Name.Msgsize() + msgp.Uint64Size + msgp.BoolSize
-		}
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *GetBatchResponse) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Responses)))
-	for za0001 := range z.Responses {
-		// array header, size 2
-		o = append(o, 0x92)
-		if z.Responses[za0001].Version == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Responses[za0001].Version.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Responses", za0001, "Version")
-				return
-			}
-		}
-		o = msgp.AppendBool(o, z.Responses[za0001].IsMisrouted)
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *GetBatchResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Responses")
-			return
-		}
-		if cap(z.Responses) >= int(zb0002) {
-			z.Responses = (z.Responses)[:zb0002]
-		} else {
-			z.Responses = make([]GetResponse, zb0002)
-		}
-		for za0001 := range z.Responses {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Responses", za0001)
-				return
-			}
-			for zb0003 > 0 {
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.Responses[za0001].Version = nil
-				} else {
-					if z.Responses[za0001].Version == nil {
-						z.Responses[za0001].Version = new(Version)
-					}
-					bts, err = z.Responses[za0001].Version.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Responses", za0001, "Version")
-						return
-					}
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Responses[za0001].IsMisrouted, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Responses", za0001, "IsMisrouted")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *GetBatchResponse) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Responses {
-		s += 1
-		if z.Responses[za0001].Version == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Responses[za0001].Version.Msgsize()
-		}
-		s += msgp.BoolSize
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *GetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1413,6 +1168,313 @@ func (z *Name) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Base.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReadBatch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Gets)))
+	for za0001 := range z.Gets {
+		if z.Gets[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Gets[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Gets", za0001)
+				return
+			}
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lists)))
+	for za0002 := range z.Lists {
+		if z.Lists[za0002] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Lists[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Lists", za0002)
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gets")
+			return
+		}
+		if cap(z.Gets) >= int(zb0002) {
+			z.Gets = (z.Gets)[:zb0002]
+		} else {
+			z.Gets = make([]*GetRequest, zb0002)
+		}
+		for za0001 := range z.Gets {
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Gets[za0001] = nil
+			} else {
+				if z.Gets[za0001] == nil {
+					z.Gets[za0001] = new(GetRequest)
+				}
+				bts, err = z.Gets[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gets", za0001)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lists")
+			return
+		}
+		if cap(z.Lists) >= int(zb0003) {
+			z.Lists = (z.Lists)[:zb0003]
+		} else {
+			z.Lists = make([]*ListRequest, zb0003)
+		}
+		for za0002 := range z.Lists {
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Lists[za0002] = nil
+			} else {
+				if z.Lists[za0002] == nil {
+					z.Lists[za0002] = new(ListRequest)
+				}
+				bts, err = z.Lists[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lists", za0002)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReadBatch) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Gets {
+		if z.Gets[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Gets[za0001].Msgsize()
+		}
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Lists {
+		if z.Lists[za0002] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Lists[za0002].Msgsize()
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReadBatchResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Gets)))
+	for za0001 := range z.Gets {
+		// array header, size 2
+		o = append(o, 0x92)
+		if z.Gets[za0001].Version == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Gets[za0001].Version.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Gets", za0001, "Version")
+				return
+			}
+		}
+		o = msgp.AppendBool(o, z.Gets[za0001].IsMisrouted)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lists)))
+	for za0002 := range z.Lists {
+		if z.Lists[za0002] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Lists[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Lists", za0002)
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadBatchResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gets")
+			return
+		}
+		if cap(z.Gets) >= int(zb0002) {
+			z.Gets = (z.Gets)[:zb0002]
+		} else {
+			z.Gets = make([]GetResponse, zb0002)
+		}
+		for za0001 := range z.Gets {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gets", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Gets[za0001].Version = nil
+				} else {
+					if z.Gets[za0001].Version == nil {
+						z.Gets[za0001].Version = new(Version)
+					}
+					bts, err = z.Gets[za0001].Version.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Gets", za0001, "Version")
+						return
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Gets[za0001].IsMisrouted, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gets", za0001, "IsMisrouted")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lists")
+			return
+		}
+		if cap(z.Lists) >= int(zb0004) {
+			z.Lists = (z.Lists)[:zb0004]
+		} else {
+			z.Lists = make([]*ListResponse, zb0004)
+		}
+		for za0002 := range z.Lists {
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Lists[za0002] = nil
+			} else {
+				if z.Lists[za0002] == nil {
+					z.Lists[za0002] = new(ListResponse)
+				}
+				bts, err = z.Lists[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lists", za0002)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReadBatchResponse) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Gets {
+		s += 1
+		if z.Gets[za0001].Version == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Gets[za0001].Version.Msgsize()
+		}
+		s += msgp.BoolSize
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Lists {
+		if z.Lists[za0002] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Lists[za0002].Msgsize()
+		}
 	}
 	return
 }

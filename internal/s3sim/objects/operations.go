@@ -36,6 +36,9 @@ const (
 	// sessionLifetime exceeds the time for which a copy of a batch can be in transit.
 	sessionLifetime = 7 * 24 * time.Hour
 
+	// maxBatchEntries bounds the size of a ReadBatchResponse, and the time for which it delays writes.
+	maxBatchEntries = 2048
+
 	catalogSignal statemachine.Signal = tableCatalog << 56
 )
 
@@ -45,8 +48,7 @@ const CatalogShard statemachine.ShardID = 1
 // The operations.
 var (
 	Mutate       = statemachine.NewCommand[Batch, BatchResponse](200, "store.mutate")
-	GetVersions  = statemachine.NewQuery[GetBatch, GetBatchResponse](201, "store.get_versions")
-	ListEntries  = statemachine.NewQuery[ListRequest, ListResponse](202, "store.list_entries")
+	Read         = statemachine.NewQuery[ReadBatch, ReadBatchResponse](201, "store.read")
 	GetUpload    = statemachine.NewQuery[UploadRequest, UploadResponse](203, "store.get_upload")
 	GetDirectory = statemachine.NewQuery[Name, Directory](204, "store.get_directory")
 	DeleteEvents = statemachine.NewCommand[EventNumbers, wire.Empty](205, "store.delete_events")
@@ -59,8 +61,7 @@ var (
 // Register adds the operations of this package to registry.
 func Register(registry *statemachine.Registry) {
 	Mutate.Handle(registry, applyBatch)
-	GetVersions.Handle(registry, getVersions)
-	ListEntries.Handle(registry, listEntries)
+	Read.Handle(registry, readBatch)
 	GetUpload.Handle(registry, getUpload)
 	GetDirectory.Handle(registry, func(view *statemachine.View, name *Name) (*Directory, error) {
 		return getDirectory(view, name.Bucket, name.Key), nil
@@ -86,6 +87,18 @@ func (n *Name) makeVersionKey(rank Rank) []byte { return appendOrder(n.makeKey(t
 func (n *Name) makeUploadKey(rank Rank) []byte { return appendOrder(n.makeKey(tableUploads), rank) }
 
 func makeCounterKey(counter byte) []byte { return []byte{tableCounters, counter} }
+
+func readBatch(view *statemachine.View, batch *ReadBatch) (*ReadBatchResponse, error) {
+	response := &ReadBatchResponse{Gets: make([]GetResponse, len(batch.Gets))}
+	for index, request := range batch.Gets {
+		response.Gets[index] = getVersion(view, request)
+	}
+	for index, entryCount := 0, 0; index < len(batch.Lists) && entryCount < maxBatchEntries; index++ {
+		response.Lists = append(response.Lists, listEntries(view, batch.Lists[index]))
+		entryCount += len(response.Lists[index].Entries)
+	}
+	return response, nil
+}
 
 // writer applies the mutations of one batch.
 type writer struct {

@@ -18,14 +18,6 @@ func (s *Summary) GetSelector() Selector {
 	return Selector(s.Rank)
 }
 
-func getVersions(view *statemachine.View, batch *GetBatch) (*GetBatchResponse, error) {
-	responses := make([]GetResponse, len(batch.Requests))
-	for index, request := range batch.Requests {
-		responses[index] = getVersion(view, request)
-	}
-	return &GetBatchResponse{responses}, nil
-}
-
 func getVersion(view *statemachine.View, request *GetRequest) GetResponse {
 	version := findVersion(view, &request.Name, request.Selector)
 	if (version == nil || version == request.Name.Base) && isMisrouted(view, &request.Name) {
