@@ -17,30 +17,49 @@ func (s *Server) inlineContent(ctx context.Context, snapshot *model.Snapshot) {
 	if snapshot.Stat.Size > model.MaxInlineBytes || !slices.ContainsFunc(snapshot.Extents, hasSmallSource) {
 		return
 	}
+	extents := slices.Clone(snapshot.Extents)
+	if !slices.ContainsFunc(extents, s.needsTransfer) { // An eviction meanwhile only delays the reply.
+		s.inlineExtents(ctx, extents, func() {})
+		snapshot.Extents = extents
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, inlineTimeout)
 	defer cancel()
-	extents, done := slices.Clone(snapshot.Extents), make(chan struct{})
+	done := make(chan struct{})
 	go func() { // A download that other readers share outlasts ctx.
 		defer close(done)
-		for index := 0; index < len(extents) && ctx.Err() == nil; index++ {
-			if extent := &extents[index]; hasSmallSource(*extent) {
-				// The whole source is the range that hosts read and that exports cache.
-				source := &model.Extent{Length: getSourceSize(extent), Chunk: extent.Chunk, Object: extent.Object}
-				if s.Content.NeedsDiskCache(source) {
-					cancel() // The reply does not wait for the disk. The read continues as a prefetch for the host's own.
-				}
-				data, err := s.Content.ReadExtent(ctx, source)
-				if err != nil {
-					return
-				}
-				*extent = model.Extent{Offset: extent.Offset, Length: extent.Length, Revision: extent.Revision, Data: data[extent.SourceOffset:][:extent.Length]}
-			}
-		}
+		// The reply does not wait for the disk. That read continues as a prefetch for the host's own.
+		s.inlineExtents(ctx, extents, cancel)
 	}()
 	select {
 	case <-done:
 		snapshot.Extents = extents
 	case <-ctx.Done():
+	}
+}
+
+func (s *Server) needsTransfer(extent model.Extent) bool {
+	return hasSmallSource(extent) && (extent.Chunk != nil || !s.Content.IsInMemory(extent.Object))
+}
+
+// inlineExtents stops at the first failure. It calls beforeDiskRead before each read of the disk cache.
+func (s *Server) inlineExtents(ctx context.Context, extents model.Extents, beforeDiskRead func()) {
+	for index := 0; index < len(extents) && ctx.Err() == nil; index++ {
+		extent := &extents[index]
+		if !hasSmallSource(*extent) {
+			continue
+		}
+		// The whole source is the range that hosts read and that exports cache.
+		source := &model.Extent{Length: getSourceSize(extent), Chunk: extent.Chunk, Object: extent.Object}
+		if s.Content.NeedsDiskCache(source) {
+			beforeDiskRead()
+		}
+		data, err := s.Content.ReadExtent(ctx, source)
+		if err != nil {
+			return
+		}
+		data = data[extent.SourceOffset:][:extent.Length]
+		*extent = model.Extent{Offset: extent.Offset, Length: extent.Length, Revision: extent.Revision, Data: data}
 	}
 }
 

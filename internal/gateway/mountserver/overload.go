@@ -1,6 +1,7 @@
 package mountserver
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -30,10 +31,15 @@ type callGate struct {
 	renewalPeriods [renewalSlotCount]atomic.Int64
 }
 
-func (g *callGate) beginCall(method rpc.MethodID, host string, shard statemachine.ShardID) {
-	if g.callCount.Add(1) > maxUngatedCount && !g.claimRenewal(method, host, shard, clock.Now()) {
-		g.gate.AwaitTurn(callCost)
+func (g *callGate) beginCall() (mayBeOverloaded bool) { return g.callCount.Add(1) > maxUngatedCount }
+
+// awaitAdmission exempts inline calls, which share one core, unless each will check the bucket.
+func (s *Server) awaitAdmission(ctx context.Context, method rpc.MethodID, host string, shard statemachine.ShardID) {
+	if rpc.IsInline(ctx) && !s.isFeedStale() || s.calls.claimRenewal(method, host, shard, clock.Now()) {
+		return
 	}
+	rpc.LeavePoller(ctx)
+	s.calls.gate.AwaitTurn(callCost)
 }
 
 func (g *callGate) endCall() { g.callCount.Add(-1) }

@@ -124,6 +124,7 @@ func Register(config Config) {
 	handleTransfer(s, mountrpc.WriteChunk, requireConnection(s, s.writeChunk))
 	rpc.Handle(s.Node.Mux(), mountrpc.PinChunks, allowedRoles, requireConnection(s, s.pinChunks))
 	s.Node.Mux().ReserveCapacity(mountrpc.AcquireLease.ID, mountrpc.RenewLease.ID, mountrpc.TraceFiles.ID, mountrpc.PinChunks.ID)
+	s.Node.Mux().ServeInline(mountrpc.Lookup.ID, mountrpc.LookupFile.ID, mountrpc.GetFile.ID, mountrpc.RenewDirectories.ID)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadDirectory.ID, maxListingsPerHost)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.LeasePage.ID, maxReadsPerHost)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadExtent.ID, maxReadsPerHost)
@@ -133,7 +134,9 @@ func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request,
 	duration := callSeconds.WithLabelValues(method.Name)
 	rpc.Handle(s.Node.Mux(), method, allowedRoles, func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
 		shardID := any(request).(protocol.Routed).GetShard()
-		s.calls.beginCall(method.ID, conn.Identity().Name, shardID)
+		if s.calls.beginCall() {
+			s.awaitAdmission(ctx, method.ID, conn.Identity().Name, shardID)
+		}
 		defer s.calls.endCall()
 		term, err := s.getServingTerm(shardID)
 		if err != nil {

@@ -17,7 +17,7 @@ const (
 	clockDriftRatio = 1000
 )
 
-// callerClock compares the clock of the other end with the local one. The read loop owns it.
+// callerClock compares the clock of the other end with the local one.
 type callerClock struct {
 	isKnown bool
 	// milliseconds is the last reading, which wraps around. It arrived at localTime, with a delay of lag above the
@@ -52,12 +52,13 @@ func (c *Conn) appendClockFrame(buffer []byte) (_ []byte, sendTime time.Duration
 	return appendFrame(buffer, frameHeader{kind: kindClock, callID: uint32(now.Milliseconds())}, nil), now
 }
 
-func (c *Conn) receiveClock(milliseconds uint32) {
-	if c.mux == nil {
+func (r *connReader) receiveClock(milliseconds uint32) {
+	if r.conn.mux == nil {
 		return
 	}
-	confirm := c.mux.confirmClock.Load()
-	if confirm != nil && c.callerClock.addReading(milliseconds, clock.Now()) {
+	confirm := r.conn.mux.confirmClock.Load()
+	if confirm != nil && r.callerClock.addReading(milliseconds, clock.Now()) {
+		r.leavePoller()
 		(*confirm)()
 	}
 }

@@ -50,7 +50,6 @@ type Conn struct {
 	droppedBy   atomic.Pointer[Partition]
 	// lastClockTime is the reading in a clock frame that has been queued.
 	lastClockTime atomic.Int64
-	callerClock   callerClock
 
 	mutex      sync.Mutex
 	closeError error

@@ -35,6 +35,7 @@ type handler struct {
 	hostConcurrency atomic.Int32 // 0 is unlimited
 	ignoresRefusal  atomic.Bool
 	hasReserve      atomic.Bool
+	isInline        atomic.Bool
 	requestCount    prometheus.Counter
 	newRequest      func() wire.Message
 	serve           func(context.Context, *Conn, wire.Message) (wire.Message, error)
@@ -78,6 +79,26 @@ func (m *Mux) ReserveCapacity(ids ...MethodID) {
 	}
 }
 
+// ServeInline lets the goroutine that reads the connections of hosts run the registered methods ids, which usually
+// answer within microseconds. They may still wait: ctx.Done and LeavePoller pass the reading to another goroutine.
+func (m *Mux) ServeInline(ids ...MethodID) {
+	for _, id := range ids {
+		m.handlers[id].Load().isInline.Store(true)
+	}
+}
+
+func (m *Mux) isInline(id MethodID) bool {
+	found := m.findHandler(id)
+	return found != nil && found.isInline.Load()
+}
+
+func (m *Mux) findHandler(id MethodID) *handler {
+	if id >= methodIDLimit {
+		return nil
+	}
+	return m.handlers[id].Load()
+}
+
 func (m *Mux) addReserve(id MethodID, limits peerLimits, role pki.Role) peerLimits {
 	if found, err := m.getHandler(id, role); err == nil && found.hasReserve.Load() {
 		limits.callCount += limits.callCount / 4
@@ -95,10 +116,7 @@ func (m *Mux) addHandler(id MethodID, added *handler) {
 
 // getHandler returns the handler of id if role may call it.
 func (m *Mux) getHandler(id MethodID, role pki.Role) (*handler, error) {
-	var found *handler
-	if id < methodIDLimit {
-		found = m.handlers[id].Load()
-	}
+	found := m.findHandler(id)
 	if found == nil {
 		return nil, status.Errorf(status.Unsupported, "unknown method id %d", id)
 	}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -54,34 +55,118 @@ func (r *frameReader) readAvailable() error {
 	}
 }
 
+// connReader is the receiving half of a connection. One goroutine at a time uses it.
+type connReader struct {
+	conn            *Conn
+	frames          frameReader
+	callerClock     callerClock
+	lastPong        time.Time
+	unreportedBytes int
+	// task is that of the current read, and inlineRequests has the requests that it leaves to the poller.
+	task           pollerTask
+	inlineRequests []*servedRequest
+}
+
+func newConnReader(conn *Conn) *connReader {
+	r := &connReader{conn: conn}
+	r.frames = frameReader{source: conn.tls, maxBytes: conn.limits.messageBytes, dispatch: r.dispatchFrame}
+	return r
+}
+
 func (c *Conn) runReadLoop() {
-	reader := frameReader{source: c.tls, maxBytes: c.limits.messageBytes, dispatch: c.dispatchFrame}
-	var lastPong time.Time
-	unreportedBytes := 0
-	err := reader.readAvailable() // TLS may have read ahead during the handshake
+	reader := newConnReader(c)
+	err := reader.frames.readAvailable() // TLS may have read ahead during the handshake
 	if err == nil {
-		err = c.socket.readUntilError(func() error {
-			if !c.dropsFrame(false) {
-				c.silentTicks.Store(0)
-			}
-			// On a slow link the peer's pings queue behind its bulk data, so progress is reported unasked.
-			if unreportedBytes += len(c.socket.input); unreportedBytes > 32<<10 && time.Since(lastPong) > probeInterval {
-				unreportedBytes, lastPong = 0, time.Now()
-				c.sendControl(kindPong, 0)
-			}
-			return reader.readAvailable()
+		// The callback returns false to wait for the next edge. If the end of the stream arrives with the last bytes,
+		// the next write or TCP keepalive reveals it.
+		pollErr := c.socket.raw.Read(func(descriptor uintptr) bool {
+			err = reader.readSocket(descriptor, false)
+			return err != nil
 		})
+		err = cmp.Or(err, pollErr)
 	}
 	c.closeWithCause(err)
 }
 
-func (c *Conn) dispatchFrame(header frameHeader, payload []byte) error {
+// readSocket dispatches the frames that have arrived. An edge that follows a short read is kept for the caller, so
+// only with hasEnded does it go on to the error that ends the stream.
+func (r *connReader) readSocket(descriptor uintptr, hasEnded bool) error {
+	input := acquireBuffer(socketBatchBytes)
+	defer input.release()
+	for {
+		limit := socketBatchBytes
+		if r.task.isRunning() {
+			limit = maxPolledBytes
+		}
+		count, errno := transferNonblocking(syscall.SYS_READ, descriptor, input.data[:limit])
+		switch {
+		case errno == syscall.EAGAIN:
+			return nil
+		case errno != 0:
+			return errno
+		case count == 0:
+			return io.EOF
+		case count == limit:
+			r.leavePoller()
+		}
+		err := r.consumeInput(input.data[:count])
+		if err != nil || count < limit && !hasEnded {
+			return err
+		}
+	}
+}
+
+func (r *connReader) consumeInput(input []byte) error {
+	c := r.conn
+	if !c.dropsFrame(false) {
+		c.silentTicks.Store(0)
+	}
+	// On a slow link the peer's pings queue behind its bulk data, so progress is reported unasked.
+	r.unreportedBytes += len(input)
+	if r.unreportedBytes > 32<<10 && time.Since(r.lastPong) > probeInterval {
+		r.unreportedBytes, r.lastPong = 0, time.Now()
+		c.sendControl(kindPong, 0)
+	}
+	c.socket.input = input
+	defer func() { c.socket.input = nil }()
+	return r.frames.readAvailable()
+}
+
+// leavePoller precedes a long read or a wait.
+func (r *connReader) leavePoller() {
+	r.task.leavePoller()
+	submitRequests(r.inlineRequests)
+	r.inlineRequests = r.inlineRequests[:0]
+}
+
+// takeInlineRequests moves the inline requests to the end of requests.
+func (r *connReader) takeInlineRequests(requests []*servedRequest) []*servedRequest {
+	requests = append(requests, r.inlineRequests...)
+	clear(r.inlineRequests)
+	r.inlineRequests = r.inlineRequests[:0]
+	return requests
+}
+
+func (r *connReader) startRequest(header frameHeader, payload []byte) error {
+	request, err := r.conn.admitRequest(header, payload)
+	switch {
+	case request == nil:
+	case r.task.isRunning() && r.conn.mux.isInline(header.method) && len(r.inlineRequests) < maxInlineCountPerRead:
+		r.inlineRequests = append(r.inlineRequests, request)
+	default:
+		handlers.Submit(request)
+	}
+	return err
+}
+
+func (r *connReader) dispatchFrame(header frameHeader, payload []byte) error {
+	c := r.conn
 	if c.dropsFrame(false) {
 		return nil
 	}
 	switch header.kind {
 	case kindRequest:
-		return c.admitRequest(header, payload)
+		return r.startRequest(header, payload)
 	case kindResponse:
 		c.completeCall(header.callID, callResult{payload: payload})
 	case kindError:
@@ -91,7 +176,7 @@ func (c *Conn) dispatchFrame(header frameHeader, payload []byte) error {
 	case kindPing:
 		c.sendControl(kindPong, 0)
 	case kindClock:
-		c.receiveClock(header.callID)
+		r.receiveClock(header.callID)
 	case kindPong:
 	default:
 		return fmt.Errorf("unknown frame kind %d", header.kind)

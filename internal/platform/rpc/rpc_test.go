@@ -66,6 +66,7 @@ func newFixture(t testing.TB) *fixture {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	})
+	f.server.Mux.ServeInline(echoMethod.ID, blockMethod.ID)
 	var group sync.WaitGroup
 	group.Go(func() { f.server.Serve(t.Context(), listener) })
 	t.Cleanup(group.Wait)

@@ -12,39 +12,60 @@ import (
 
 const maxIdleWorkers = 256
 
+// servedRequest is also the context of its handler.
 type servedRequest struct {
+	context.Context
+	cancel  context.CancelFunc
 	conn    *Conn
 	header  frameHeader
 	payload []byte
-	ctx     context.Context
-	cancel  context.CancelFunc
+	// task is set before the handler starts.
+	task pollerTask
+}
+
+// Done implements context.Context. Whoever asks for the channel is about to wait.
+func (r *servedRequest) Done() <-chan struct{} {
+	r.task.leavePoller()
+	return r.Context.Done()
+}
+
+// IsInline reports whether ctx is that of a handler that is running on the poller, and so uses no further core.
+func IsInline(ctx context.Context) bool {
+	request, isServed := ctx.(*servedRequest)
+	return isServed && request.task.isRunning()
+}
+
+// LeavePoller must precede a wait or a long computation of an inline handler that does not use ctx.Done.
+func LeavePoller(ctx context.Context) {
+	if request, isServed := ctx.(*servedRequest); isServed {
+		request.task.leavePoller()
+	}
 }
 
 // handlers runs the calls of all connections. The limits of each peer bound their number.
 var handlers = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkers, func(request *servedRequest) { request.conn.serveRequest(request) })
 
-// admitRequest starts the handler, or refuses the call if the peer is over its limits.
-func (c *Conn) admitRequest(header frameHeader, payload []byte) error {
+// admitRequest returns the request to serve, or nil after refusing the call of a peer that is over its limits.
+func (c *Conn) admitRequest(header frameHeader, payload []byte) (*servedRequest, error) {
 	c.mutex.Lock()
 	if c.closeError != nil || c.served[header.callID] != nil {
 		c.mutex.Unlock()
-		return fmt.Errorf("call id %d is in use", header.callID)
+		return nil, fmt.Errorf("call id %d is in use", header.callID)
 	}
 	if !c.account.tryReserve(header.length, c.mux.addReserve(header.method, c.limits, c.identity.Role)) {
 		c.mutex.Unlock()
 		if c.writer.queuedBytes.Load() > int64(2*c.limits.callBytes) {
-			return errSendQueueFull // the peer sends requests and reads no responses
+			return nil, errSendQueueFull // the peer sends requests and reads no responses
 		}
 		refusal := status.Errorf(status.Overloaded, "%s has more than %d calls or %d request bytes in flight",
 			c.identity.Name, c.limits.callCount, c.limits.callBytes)
-		return c.sendFrame(frameHeader{kind: kindError, callID: header.callID}, encodeError(refusal))
+		return nil, c.sendFrame(frameHeader{kind: kindError, callID: header.callID}, encodeError(refusal))
 	}
 	request := &servedRequest{conn: c, header: header, payload: payload}
-	request.ctx, request.cancel = context.WithCancel(context.Background())
+	request.Context, request.cancel = context.WithCancel(context.Background())
 	c.served[header.callID] = request
 	c.mutex.Unlock()
-	handlers.Submit(request)
-	return nil
+	return request, nil
 }
 
 func (c *Conn) serveRequest(request *servedRequest) {
@@ -56,18 +77,18 @@ func (c *Conn) serveRequest(request *servedRequest) {
 	}
 	if err == nil && c.identity.Role == pki.RoleHost && handler.hostConcurrency.Load() > 0 {
 		var slot <-chan struct{}
-		if slot, err = c.account.acquireSlot(request.ctx, handler, int(handler.hostConcurrency.Load())); err == nil {
+		if slot, err = c.account.acquireSlot(request, handler, int(handler.hostConcurrency.Load())); err == nil {
 			defer func() { <-slot }() // after the response is queued, so the limit also bounds memory
 		}
 	}
 	if err == nil {
 		// A peer that reads no responses must not make handlers produce more of them.
-		err = c.writer.waitForSpace(request.ctx, nil)
+		err = c.writer.waitForSpace(request, nil)
 	}
 	if err == nil {
-		response, err = c.runHandler(request.ctx, handler, request.payload)
+		response, err = c.runHandler(request, handler, request.payload)
 	}
-	isAwaited := c.writer.waitForSpace(request.ctx, nil) == nil && request.ctx.Err() == nil
+	isAwaited := c.writer.waitForSpace(request, nil) == nil && request.Err() == nil
 
 	c.mutex.Lock()
 	delete(c.served, callID)

@@ -38,6 +38,8 @@ type Server struct {
 	hostAccounts    map[string]*account
 	handshakeCounts map[string]int
 	refusalLog      rate.Sometimes
+	// poller is nil before the first connection of a host.
+	poller *poller
 }
 
 // Serve accepts TCP connections until ctx ends. It then closes listener and every connection.
@@ -46,6 +48,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	s.conns, s.hostAccounts, s.handshakeCounts = map[*Conn]struct{}{}, map[string]*account{}, map[string]int{}
 	s.mutex.Unlock()
 	s.refusalLog.Interval = time.Second
+	defer s.stopPoller()
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -62,7 +65,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 		group.Go(func() {
 			defer tcpConn.Close()
 			defer context.AfterFunc(ctx, func() { tcpConn.Close() })()
-			if err := s.serveConn(tcpConn.(*net.TCPConn)); err != nil && ctx.Err() == nil {
+			if err := s.serveConn(ctx, tcpConn.(*net.TCPConn)); err != nil && ctx.Err() == nil {
 				s.refusalLog.Do(func() { slog.Warn("refused a connection", "address", tcpConn.RemoteAddr().String(), "error", err) })
 			}
 		})
@@ -91,7 +94,7 @@ func (s *Server) authorizeConn(conn *Conn) error {
 }
 
 // serveConn returns an error if the connection was refused, and otherwise nil once it has closed.
-func (s *Server) serveConn(tcpConn *net.TCPConn) error {
+func (s *Server) serveConn(ctx context.Context, tcpConn *net.TCPConn) error {
 	_ = tcpConn.SetDeadline(time.Now().Add(handshakeTimeout))
 	conn, err := s.acceptHandshake(tcpConn)
 	if err != nil {
@@ -121,8 +124,44 @@ func (s *Server) serveConn(tcpConn *net.TCPConn) error {
 		return nil
 	}
 	conn.socket.buffersInput = true
+	if conn.identity.Role == pki.RoleHost {
+		return s.serveHost(ctx, conn)
+	}
 	conn.runReadLoop()
 	return nil
+}
+
+func (s *Server) serveHost(ctx context.Context, conn *Conn) error {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	hostPoller, err := s.detachConn(conn)
+	if err != nil {
+		return err
+	}
+	return hostPoller.serveConn(conn)
+}
+
+// detachConn returns the poller that must read conn. The mutex keeps Reauthorize from closing conn meanwhile.
+func (s *Server) detachConn(conn *Conn) (_ *poller, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if conn.IsClosed() {
+		return nil, conn.closeError
+	}
+	if s.poller == nil {
+		s.poller, err = startPoller()
+	}
+	if err == nil {
+		err = conn.socket.detachFromRuntime()
+	}
+	return s.poller, err
+}
+
+func (s *Server) stopPoller() {
+	if s.poller != nil {
+		s.poller.stop()
+		s.poller = nil
+	}
 }
 
 func (s *Server) acceptHandshake(tcpConn *net.TCPConn) (*Conn, error) {

@@ -1,12 +1,16 @@
 package rpc
 
 import (
+	"cmp"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -21,9 +25,11 @@ const (
 type socket struct {
 	*net.TCPConn
 	raw syscall.RawConn
+	// detached replaces the descriptor of TCPConn after detachFromRuntime.
+	detached *os.File
 	// buffersInput and buffersOutput are set once, after the handshake.
 	buffersInput, buffersOutput bool
-	input                       []byte // owned by the read loop
+	input                       []byte // owned by the connReader
 
 	outputMutex sync.Mutex // TLS also writes from the read loop, for alerts and key updates
 	output      *buffer
@@ -79,36 +85,37 @@ func (s *socket) setOutput(output *buffer) {
 	s.outputMutex.Unlock()
 }
 
-// readUntilError calls consume, which must read until EAGAIN, whenever input has arrived.
-func (s *socket) readUntilError(consume func() error) error {
-	var err error
-	// The callback returns false to wait for the next edge. The poller keeps an edge that arrives
-	// in between, so a short read needs no second read that returns EAGAIN. If the end of the stream
-	// arrives with the last bytes, the next write or TCP keepalive reveals it.
-	pollErr := s.raw.Read(func(descriptor uintptr) bool {
-		input := acquireBuffer(socketBatchBytes)
-		defer input.release()
-		for count := socketBatchBytes; count == socketBatchBytes && err == nil; {
-			var errno syscall.Errno
-			count, errno = transferNonblocking(syscall.SYS_READ, descriptor, input.data[:socketBatchBytes])
-			switch {
-			case errno == syscall.EAGAIN:
-			case errno != 0:
-				err = errno
-			case count == 0:
-				err = io.EOF
-			default:
-				s.input = input.data[:count]
-				err = consume()
-				s.input = nil
-			}
-		}
-		return err != nil
-	})
+// detachFromRuntime takes the socket out of the runtime's poller, whose thread would otherwise wake for each input.
+// It must precede any concurrent use. Deadlines then have no effect.
+func (s *socket) detachFromRuntime() error {
+	descriptor, err := s.duplicateDescriptor()
 	if err != nil {
 		return err
 	}
-	return pollErr
+	// os.NewFile polls a descriptor only if it finds it non-blocking. These calls fail only for an invalid one.
+	_ = syscall.SetNonblock(descriptor, false)
+	s.detached = os.NewFile(uintptr(descriptor), "socket")
+	_ = syscall.SetNonblock(descriptor, true)
+	s.raw, _ = s.detached.SyscallConn()
+	return s.TCPConn.Close()
+}
+
+func (s *socket) duplicateDescriptor() (duplicate int, err error) {
+	controlErr := s.raw.Control(func(descriptor uintptr) {
+		duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	return duplicate, os.NewSyscallError("fcntl", cmp.Or(controlErr, err))
+}
+
+// Close implements net.Conn.
+func (s *socket) Close() error {
+	if s.detached == nil {
+		return s.TCPConn.Close()
+	}
+	_ = s.raw.Control(func(descriptor uintptr) {
+		_ = unix.Shutdown(int(descriptor), unix.SHUT_RDWR) // ends writeAll, which has its own descriptor
+	})
+	return s.detached.Close()
 }
 
 // writeAvailable writes as much of data as the kernel accepts at once, and returns the rest. An
@@ -124,9 +131,22 @@ func (s *socket) writeAvailable(data []byte) []byte {
 
 // writeAll blocks until the kernel has accepted data.
 func (s *socket) writeAll(data []byte) error {
-	_ = s.SetWriteDeadline(time.Now().Add(writeTimeout))
-	_, err := s.TCPConn.Write(data)
-	_ = s.SetWriteDeadline(time.Time{})
+	var destination interface {
+		io.Writer
+		SetWriteDeadline(time.Time) error
+	} = s.TCPConn
+	if s.detached != nil {
+		descriptor, err := s.duplicateDescriptor()
+		if err != nil {
+			return err
+		}
+		polled := os.NewFile(uintptr(descriptor), "socket")
+		defer polled.Close()
+		destination = polled
+	}
+	_ = destination.SetWriteDeadline(time.Now().Add(writeTimeout))
+	_, err := destination.Write(data)
+	_ = destination.SetWriteDeadline(time.Time{})
 	return err
 }
 
