@@ -30,6 +30,8 @@ const (
 	// Beyond maxRenewalCount shards, BeginRenewals includes only those of parent directories, so that a
 	// round does not grow with the cluster. The lookup of a path's last directory adds no round trip.
 	maxRenewalCount = 48
+	// reportInterval is the least time between two results of EndRound that have the same directory.
+	reportInterval = 10 * time.Second
 	// evictionSampleCount is the number of random directories, of which the least recently used is evicted.
 	evictionSampleCount = 8
 )
@@ -45,6 +47,8 @@ type Cache struct {
 	byLocation map[model.Location]*cachedDirectory
 	// round counts the calls of EndRound.
 	round uint64
+	// lookedUp has the candidates for the result of EndRound.
+	lookedUp []*cachedDirectory
 }
 
 // shardLease is the lease on one shard. Its times are on clock.Now.
@@ -64,9 +68,12 @@ type cachedDirectory struct {
 	location model.Location
 	lease    *shardLease
 	// isParent means that a subdirectory has been cached.
-	isParent           bool
-	useTime, fetchTime time.Duration
-	stat               model.Stat
+	isParent bool
+	// isQueued means that Cache.lookedUp has the directory.
+	isQueued bool
+	// lookupTime is the last lookup of the directory itself, and enterTime that of a name below it.
+	useTime, lookupTime, enterTime, nextReportTime time.Duration
+	stat                                           model.Stat
 }
 
 // Ticket records the state of a lease when a lookup or a renewal is sent.
@@ -99,53 +106,52 @@ func NewCache(capacity int) *Cache {
 func (c *Cache) Get(location model.Location) (model.Stat, time.Duration, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	directory := c.byLocation[location]
-	if directory == nil {
-		return model.Stat{}, 0, false
-	}
-	remaining := c.useDirectory(directory, clock.Now())
-	return directory.stat, remaining, remaining > 0
+	return c.useDirectory(c.byLocation[location], clock.Now())
 }
 
-// GetRecent returns the directory at location if its lease is valid and its lookup began within maxAge.
-func (c *Cache) GetRecent(location model.Location, maxAge time.Duration) (model.Stat, bool) {
+// Lookup is Get for a name that a program has looked up. See EndRound.
+func (c *Cache) Lookup(location model.Location) (model.Stat, time.Duration, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	directory, now := c.byLocation[location], clock.Now()
-	if directory == nil || now-directory.fetchTime > maxAge || c.useDirectory(directory, now) <= 0 {
-		return model.Stat{}, false
+	c.enterDirectory(location.Directory, now)
+	if directory != nil {
+		c.recordLookup(directory, now)
 	}
-	return directory.stat, true
+	return c.useDirectory(directory, now)
 }
 
-// GetPath counts the leading elements of path that are cached under a valid lease, and stores their attributes in
-// stats. isExpired means that the next element is cached too, and needs a renewal.
-func (c *Cache) GetPath(path []model.FileRef, stats []model.Stat) (validCount int, isExpired bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := clock.Now()
-	for index := range path {
-		directory := c.byInode[path[index].Inode]
-		if directory == nil || directory.location != path[index].Location {
-			break
-		}
-		// The elements after an expired one count as used, so that one round renews their leases too.
-		isExpired = c.useDirectory(directory, now) <= 0 || isExpired
-		if !isExpired {
-			stats[index] = directory.stat
-			validCount++
-		}
+// useDirectory accepts nil.
+func (c *Cache) useDirectory(directory *cachedDirectory, now time.Duration) (model.Stat, time.Duration, bool) {
+	if directory == nil {
+		return model.Stat{}, 0, false
 	}
-	return validCount, isExpired
+	c.markUsed(directory, now)
+	return directory.stat, directory.lease.expiry - now, directory.lease.expiry > now
 }
 
-// useDirectory returns the remaining time of the lease of directory.
-func (c *Cache) useDirectory(directory *cachedDirectory, now time.Duration) time.Duration {
+func (c *Cache) markUsed(directory *cachedDirectory, now time.Duration) {
 	directory.useTime, directory.lease.useRound = now, c.round
 	if directory.isParent || directory.location.Directory == model.RootDirectory {
 		directory.lease.parentUseRound = c.round
 	}
-	return directory.lease.expiry - now
+}
+
+// enterDirectory records the use of a path through id and its ancestors.
+func (c *Cache) enterDirectory(id model.InodeID, now time.Duration) {
+	// Outdated locations can form a cycle.
+	for entered := c.byInode[id]; entered != nil && entered.enterTime != now; {
+		c.markUsed(entered, now)
+		entered.enterTime = now
+		entered = c.byInode[entered.location.Directory]
+	}
+}
+
+func (c *Cache) recordLookup(directory *cachedDirectory, now time.Duration) {
+	if !directory.isQueued && now >= directory.nextReportTime && len(c.lookedUp) < c.capacity {
+		directory.isQueued, c.lookedUp = true, append(c.lookedUp, directory)
+	}
+	directory.lookupTime = now
 }
 
 // BeginLookup must be called before the lookup of location is sent.
@@ -183,64 +189,69 @@ func (c *Cache) BeginRenewals(isSelected func(statemachine.ShardID) bool) (ticke
 	return tickets
 }
 
-// EndRound marks the end of an interval in which the holder was active. Idle time makes no lease unused.
-func (c *Cache) EndRound() {
+// EndRound marks the end of an interval in which the holder was active. Idle time makes no lease unused. It returns
+// the directories that were the last name of a path in that interval: no lookup below them has followed their own.
+func (c *Cache) EndRound() (lastNames []model.Location) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.round++
+	for _, directory := range c.lookedUp {
+		directory.isQueued = false
+		if directory.enterTime < directory.lookupTime {
+			lastNames = append(lastNames, directory.location)
+			directory.nextReportTime = directory.lookupTime + reportInterval
+		}
+	}
+	clear(c.lookedUp)
+	c.lookedUp = c.lookedUp[:0]
+	return lastNames
 }
 
 // FinishLookup applies the grant of a reply, and caches stat if the grant permits. stat is nil after a renewal.
-// It returns the cached directories that the grant has invalidated.
-func (c *Cache) FinishLookup(ticket Ticket, grant *Grant, stat *model.Stat) (invalidated []model.InodeID) {
+func (c *Cache) FinishLookup(ticket Ticket, grant *Grant, stat *model.Stat) (isCached bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	lease := c.getLease(ticket.Shard)
 	switch {
 	case grant.Reset, grant.Version.Incarnation != lease.version.Incarnation,
 		ticket.Version.Counter > lease.version.Counter:
-		invalidated, lease.expiry = c.listDirectories(lease), 0
+		c.resetLease(lease)
 	case grant.Version.Counter < lease.version.Counter:
-		return nil
+		return false
 	default:
-		invalidated = c.applyChanges(lease, grant.Changed)
-	}
-	for _, id := range invalidated {
-		c.dropDirectory(c.byInode[id])
+		c.applyChanges(lease, grant.Changed)
 	}
 	lease.version = grant.Version
 	lease.expiry = max(lease.expiry, ticket.SendTime+trustedDuration)
-	if stat != nil && grant.Cacheable && ticket.recallCount == lease.recallCount {
-		c.addDirectory(&cachedDirectory{
-			location: ticket.location, lease: lease, useTime: ticket.SendTime, fetchTime: ticket.SendTime, stat: *stat,
-		})
+	isCached = stat != nil && grant.Cacheable && ticket.recallCount == lease.recallCount
+	if isCached {
+		c.addDirectory(&cachedDirectory{location: ticket.location, lease: lease, useTime: ticket.SendTime, stat: *stat})
 	}
-	return invalidated
+	return isCached
 }
 
-func (c *Cache) listDirectories(lease *shardLease) (ids []model.InodeID) {
-	for id, directory := range c.byInode {
-		if len(ids) == lease.directoryCount {
+func (c *Cache) resetLease(lease *shardLease) {
+	lease.expiry = 0
+	for _, directory := range c.byInode {
+		if lease.directoryCount == 0 {
 			break
 		}
 		if directory.lease == lease {
-			ids = append(ids, id)
+			c.dropDirectory(directory)
 		}
 	}
-	return ids
 }
 
-func (c *Cache) applyChanges(lease *shardLease, changes []Change) (invalidated []model.InodeID) {
+func (c *Cache) applyChanges(lease *shardLease, changes []Change) {
 	for _, change := range changes {
 		switch directory := c.byInode[change.Directory]; {
 		case directory == nil || directory.lease != lease:
 		case change.ModifyTime == 0:
-			invalidated = append(invalidated, change.Directory)
+			c.dropDirectory(directory)
 		case change.ModifyTime > directory.stat.ChangeTime:
 			directory.stat.Attributes.ModifyTime, directory.stat.ChangeTime = change.ModifyTime, change.ModifyTime
 		}
 	}
-	return invalidated
 }
 
 // ApplyRecall drops the recalled directory. The holder replies to the recall afterwards.

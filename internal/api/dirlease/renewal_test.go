@@ -1,9 +1,7 @@
 package dirlease
 
 import (
-	"context"
 	"fmt"
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,49 +81,16 @@ func TestRenewalsOfLargeClusterCoverOnlyParentDirectories(t *testing.T) {
 	require.ElementsMatch(t, []statemachine.ShardID{model.RootDirectory.Home(), directory.Inode.Home()}, shards)
 }
 
-func TestPathEndsAtAnExpiredMovedOrUnknownDirectory(t *testing.T) {
+func TestRoundReportsOnlyTheLastDirectoryOfAPath(t *testing.T) {
 	f := newFixture()
 	f.sendLookup()()
-	cached := model.FileRef{Location: location, Inode: directory.Inode}
-	moved := model.FileRef{Location: model.Location{Directory: model.RootDirectory, Name: "b"}, Inode: directory.Inode}
-	stats, lease := make([]model.Stat, 2), f.cache.shards[location.Directory.Home()]
-	lease.expiry = math.MaxInt64
-	for _, last := range []model.FileRef{moved, {Location: location, Inode: 1}} {
-		validCount, isExpired := f.cache.GetPath([]model.FileRef{cached, last}, stats)
-		require.Equal(t, 1, validCount)
-		require.False(t, isExpired)
-		require.Equal(t, directory, stats[0])
-	}
-	lease.expiry = 0
-	validCount, isExpired := f.cache.GetPath([]model.FileRef{cached}, stats)
-	require.Zero(t, validCount)
-	require.True(t, isExpired)
-}
-
-func TestRenewalReportsTheInvalidatedDirectories(t *testing.T) {
-	for _, invalidate := range []func(*fixture){
-		func(f *fixture) { f.table.RecordChange(Change{Directory: directory.Inode}) },
-		func(f *fixture) { f.table = newFixture().table },
-	} {
-		f := newFixture()
-		f.sendLookup()()
-		invalidate(f)
-		ticket := beginRound(f.cache)[0]
-		grant := f.table.Grant("host", ticket.Version, 0, 0)
-		require.Equal(t, []model.InodeID{directory.Inode}, f.cache.FinishLookup(ticket, &grant, nil))
-	}
-}
-
-func TestChangeNotifiesAHolderWithoutALeaseAndDoesNotWait(t *testing.T) {
-	recalled := make(chan model.InodeID)
-	table := NewTable(func(_ context.Context, _ string, id model.InodeID) error {
-		recalled <- id
-		return nil
-	})
-	table.Grant("host", Version{}, directory.Inode, 0)
-	table.previousExpiry, table.holders["host"].expiry = 0, 0
-	require.NoError(t, table.BeginChange(t.Context(), directory.Inode))
-	require.Equal(t, directory.Inode, <-recalled)
+	f.cache.Lookup(location)
+	f.cache.Lookup(model.Location{Directory: directory.Inode, Name: "file"})
+	require.Empty(t, f.cache.EndRound())
+	f.cache.Lookup(location)
+	require.Equal(t, []model.Location{location}, f.cache.EndRound())
+	f.cache.Lookup(location)
+	require.Empty(t, f.cache.EndRound(), "the directory was reported within reportInterval")
 }
 
 func TestFullCacheEvictsTheLeastRecentlyUsedDirectory(t *testing.T) {

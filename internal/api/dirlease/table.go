@@ -15,9 +15,7 @@ import (
 
 const (
 	// maxLogLength bounds the changes that a grant lists. A holder that is further behind is reset.
-	maxLogLength = 8192
-	// maxHintCount bounds the unanswered recalls to a holder without a lease.
-	maxHintCount    = 16
+	maxLogLength    = 8192
 	filterWordCount = 256
 )
 
@@ -41,7 +39,6 @@ type Table[H comparable] struct {
 type holder struct {
 	incarnation uint64
 	expiry      time.Duration
-	hintCount   atomic.Int32
 	// filter has a bit for each directory that the holder may have cached, which spares most recalls.
 	filter [filterWordCount]uint64
 }
@@ -96,13 +93,8 @@ func (t *Table[H]) BeginChange(ctx context.Context, directory model.InodeID) err
 	t.appendChange(Change{Directory: directory})
 	now := clock.Now()
 	for key, record := range t.holders {
-		switch remaining := record.expiry - now; {
-		case record.filter[word]&bit == 0:
-		case remaining > 0:
+		if remaining := record.expiry - now; remaining > 0 && record.filter[word]&bit != 0 {
 			recalls.Go(func() { t.awaitRecall(ctx, key, directory, remaining) })
-		case record.hintCount.Load() < maxHintCount:
-			record.hintCount.Add(1)
-			go t.sendHint(key, record, directory)
 		}
 	}
 	t.mutex.Unlock()
@@ -120,15 +112,6 @@ func (t *Table[H]) awaitRecall(ctx context.Context, key H, directory model.Inode
 	if t.recall(lease, key, directory) != nil {
 		<-lease.Done()
 	}
-}
-
-// sendHint recalls directory from a holder without a lease, whose kernel can still have the entry. No change waits
-// for it, because that holder renews its lease before it relies on the entry.
-func (t *Table[H]) sendHint(key H, record *holder, directory model.InodeID) {
-	defer record.hintCount.Add(-1)
-	ctx, cancel := context.WithTimeout(context.Background(), Duration)
-	defer cancel()
-	_ = t.recall(ctx, key, directory)
 }
 
 // EndChange undoes BeginChange.

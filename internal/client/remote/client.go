@@ -100,7 +100,6 @@ type Client struct {
 	directories       *dirlease.Cache
 	directoryObserver atomic.Pointer[DirectoryObserver]
 	directoryRenewals directoryRenewals
-	invalidated       invalidatedDirectories
 	pages             pageTable
 	pageCalls         errgroup.Group
 	usedNames         usedNames

@@ -20,8 +20,7 @@ const entryChangeTimeout = 5 * time.Second
 
 // DirectoryObserver is a front end that keeps its own state of directories.
 type DirectoryObserver interface {
-	// RecallDirectory drops a directory from the front end's caches. If the host has a lease, the
-	// directory changes once it returns. Otherwise the call can be late or missing, and only CheckPath is reliable.
+	// RecallDirectory drops a directory from the front end's caches. The directory changes once it returns.
 	RecallDirectory(model.InodeID)
 	// DescribeDirectory returns the last known state of a directory. isKnown is false for Root and its ancestors.
 	DescribeDirectory(model.InodeID) (location model.Location, attributes model.Attributes, isKnown bool)

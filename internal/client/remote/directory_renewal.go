@@ -1,9 +1,9 @@
 package remote
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -30,6 +30,27 @@ type directoryRenewals struct {
 	replies map[statemachine.ShardID]chan struct{}
 }
 
+// GetLeasedDirectory returns the cached directory at location and how long it stays valid without
+// a recall. The duration is not positive if there is none.
+func (c *Client) GetLeasedDirectory(location model.Location) (model.Stat, time.Duration) {
+	stat, remaining, _ := c.directories.Get(location)
+	return stat, remaining
+}
+
+// FindLeasedDirectory answers a lookup of location from the cache. It renews an expired lease first.
+func (c *Client) FindLeasedDirectory(location model.Location) (model.Stat, bool) {
+	if c.config.Strict { // only a lookup checks the bucket
+		return model.Stat{}, false
+	}
+	stat, _, isTrusted := c.directories.Lookup(location)
+	c.recordDirectoryUse()
+	if !isTrusted && stat.Inode != 0 {
+		c.awaitRenewal(location.Directory.Home())
+		stat, _, isTrusted = c.directories.Get(location)
+	}
+	return stat, isTrusted
+}
+
 // recordDirectoryUse starts the periodic rounds, which stop after an interval without a use.
 func (c *Client) recordDirectoryUse() {
 	r := &c.directoryRenewals
@@ -45,7 +66,7 @@ func (c *Client) runPeriodicRound() (hasNextRound bool) {
 		r.isPeriodic.Store(false)
 		return false
 	}
-	c.directories.EndRound()
+	c.recordUsedDirectories(c.directories.EndRound())
 	now := clock.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -56,17 +77,14 @@ func (c *Client) runPeriodicRound() (hasNextRound bool) {
 }
 
 // awaitRenewal makes one attempt to renew the lease on shard, and those of the other shards in parallel.
-func (c *Client) awaitRenewal(ctx context.Context, shard statemachine.ShardID) {
+func (c *Client) awaitRenewal(shard statemachine.ShardID) {
 	r := &c.directoryRenewals
 	r.mutex.Lock()
 	c.startRenewalRound(func(statemachine.ShardID) bool { return true })
 	reply := r.replies[shard]
 	r.mutex.Unlock()
 	if reply != nil {
-		select {
-		case <-reply:
-		case <-ctx.Done():
-		}
+		<-reply
 	}
 }
 
@@ -124,47 +142,7 @@ func listRenewals(tickets []dirlease.Ticket) (renewals []dirlease.Renewal) {
 func (c *Client) finishRenewals(tickets []dirlease.Ticket, grants []*dirlease.Grant) {
 	for index := range min(len(tickets), len(grants)) {
 		if grants[index] != nil {
-			c.reportInvalidated(c.directories.FinishLookup(tickets[index], grants[index], nil))
+			c.directories.FinishLookup(tickets[index], grants[index], nil)
 		}
 	}
-}
-
-// invalidatedDirectories queues what the DirectoryObserver has yet to learn from renewals. The caller that receives a
-// renewal cannot tell it, because that caller can hold the locks that the observer needs.
-type invalidatedDirectories struct {
-	mutex      sync.Mutex
-	queued     []model.InodeID
-	isDraining bool
-}
-
-// reportInvalidated omits what exceeds the queue's limit, which CheckPath still detects.
-func (c *Client) reportInvalidated(directories []model.InodeID) {
-	observer := c.directoryObserver.Load()
-	if len(directories) == 0 || observer == nil {
-		return
-	}
-	i := &c.invalidated
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.queued = append(i.queued, directories[:min(len(directories), directoryCacheCapacity-len(i.queued))]...)
-	if !i.isDraining {
-		i.isDraining = true
-		go c.drainInvalidated(*observer) // ends with the queue, or when c closes
-	}
-}
-
-func (c *Client) drainInvalidated(observer DirectoryObserver) {
-	for batch := c.invalidated.takeBatch(); len(batch) > 0; batch = c.invalidated.takeBatch() {
-		for index := 0; index < len(batch) && c.ctx.Err() == nil; index++ {
-			observer.RecallDirectory(batch[index])
-		}
-	}
-}
-
-func (i *invalidatedDirectories) takeBatch() (batch []model.InodeID) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	batch, i.queued = i.queued, nil
-	i.isDraining = len(batch) > 0
-	return batch
 }

@@ -49,7 +49,9 @@ func (c *Client) LookupName(ctx context.Context, location model.Location, option
 	if err != nil {
 		return Entry{}, err
 	}
-	c.recordQueuedCheck(location)
+	if reply.Snapshot.Stat.Kind != model.KindDirectory {
+		c.recordQueuedCheck(location)
+	}
 	if !reply.Found {
 		return Entry{}, ErrNotFound
 	}
@@ -131,7 +133,12 @@ func (c *Client) finishLookup(
 ) {
 	c.roundTrip.recordReply(c.router.GetLeader(ticket.Shard), ticket.SendTime, clock.Now())
 	c.finishRenewals(renewals, reply.Grants) // A reset of the lookup's own shard must not drop the directory.
-	c.reportInvalidated(c.directories.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat))
+	if c.directories.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat) {
+		c.directories.Lookup(location)
+		c.recordDirectoryUse()
+	} else if reply.Snapshot.Stat.Kind == model.KindDirectory {
+		c.recordUsedDirectories([]model.Location{location})
+	}
 	c.pages.recordKind(location.Directory, reply.Snapshot.Stat.Kind)
 }
 
@@ -200,6 +207,7 @@ func (c *Client) ReadDirectory(
 ) (*protocol.ReadDirectoryReply, error) {
 	defer c.pages.recordListing(request.Directory)
 	if request.After == "" {
+		c.directories.Lookup(model.Location{Directory: request.Directory}) // The check of a listing covers its prefix.
 		defer c.recordQueuedCheck(model.Location{Directory: request.Directory})
 		if reply := c.listFromPage(request.Directory, request.Limit); reply != nil {
 			return reply, nil

@@ -12,6 +12,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
 )
 
 // A gateway holds the check of a used name in memory for 40 s. The host keeps the name for longer, and reports
@@ -26,10 +28,23 @@ const (
 	gatewayProbeTimeout  = 3 * time.Second
 )
 
-// queuedChecks has the batch that is collecting names for each gateway.
+// queuedChecks has the names whose checks a gateway can still lose. One timer serves all gateways.
 type queuedChecks struct {
-	mutex   sync.Mutex
-	batches map[membership.NodeID]map[model.Location]struct{}
+	mutex sync.Mutex
+	// collecting has the batch of each gateway that has answered in this interval, and waiting the earlier ones.
+	collecting   map[membership.NodeID]*checkBatch
+	waiting      []*checkBatch
+	isSupervised bool
+}
+
+// checkBatch is the names that one gateway has answered in one interval. Its times are on clock.Now.
+type checkBatch struct {
+	node membership.NodeID
+	// conn is nil if there was none.
+	conn      *rpc.Conn
+	locations map[model.Location]struct{}
+	// lastTime is that of the last answer.
+	lastTime time.Duration
 }
 
 // recordQueuedCheck follows the answer to a lookup of location, or to a listing if that has no name.
@@ -40,48 +55,61 @@ func (c *Client) recordQueuedCheck(location model.Location) {
 	q, node := &c.queuedChecks, c.router.GetLeader(location.Directory.Home())
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.batches == nil {
-		q.batches = map[membership.NodeID]map[model.Location]struct{}{}
+	if q.collecting == nil {
+		q.collecting = map[membership.NodeID]*checkBatch{}
 	}
-	if q.batches[node] == nil {
-		q.batches[node] = map[model.Location]struct{}{}
-		go c.superviseChecks(node) // ends at the latest when c closes
+	batch := q.collecting[node]
+	if batch == nil {
+		batch = &checkBatch{node: node, conn: c.router.FindConn(node), locations: map[model.Location]struct{}{}}
+		q.collecting[node] = batch
 	}
-	if len(q.batches[node]) < maxCheckBatchLength {
-		q.batches[node][location] = struct{}{}
+	batch.lastTime = clock.Now()
+	if len(batch.locations) < maxCheckBatchLength {
+		batch.locations[location] = struct{}{}
+	}
+	if !q.isSupervised {
+		q.isSupervised = true
+		go clock.Repeat(c.ctx, checkBatchDuration, c.superviseChecks)
 	}
 }
 
-func (q *queuedChecks) takeBatch(node membership.NodeID) []model.Location {
+// superviseChecks ends an interval, and reports whether any batch remains.
+func (c *Client) superviseChecks() (continues bool) {
+	q, now := &c.queuedChecks, clock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	defer delete(q.batches, node)
-	return slices.Collect(maps.Keys(q.batches[node]))
+	q.waiting = slices.AppendSeq(q.waiting, maps.Values(q.collecting))
+	q.waiting = slices.DeleteFunc(q.waiting, func(batch *checkBatch) (isFinished bool) {
+		completionTime, latest := batch.lastTime+checkCompletionDelay, q.collecting[batch.node]
+		switch {
+		case batch.conn == nil || batch.conn.IsClosed():
+		case now < completionTime:
+			return false
+		case latest != nil && latest.lastTime > completionTime:
+			return true // The open connection has carried that answer.
+		}
+		go c.confirmChecks(batch) // ends at the latest when c closes
+		return true
+	})
+	clear(q.collecting)
+	q.isSupervised = len(q.waiting) > 0
+	return q.isSupervised
 }
 
-// superviseChecks reports the current batch of node again if that gateway can have lost its checks.
-func (c *Client) superviseChecks(node membership.NodeID) {
-	connectCtx, cancelConnect := context.WithTimeout(c.ctx, checkBatchDuration)
-	defer cancelConnect()
-	conn, err := c.router.GetConn(connectCtx, node)
-	<-connectCtx.Done()
-	locations := c.queuedChecks.takeBatch(node)
-	if err == nil {
-		delayCtx, cancelDelay := context.WithTimeout(c.ctx, checkCompletionDelay)
-		defer cancelDelay()
-		select {
-		case <-conn.Done():
-		case <-delayCtx.Done():
+// confirmChecks reports the names of batch again, unless its connection still answers.
+func (c *Client) confirmChecks(batch *checkBatch) {
+	if batch.conn != nil {
+		ctx, cancel := context.WithTimeout(c.ctx, gatewayProbeTimeout)
+		defer cancel()
+		_, err := mountrpc.ReportUsedNames.Call(ctx, batch.conn, &protocol.UsedNames{})
+		if err == nil || c.ctx.Err() != nil {
+			return
 		}
-		probeCtx, cancelProbe := context.WithTimeout(c.ctx, gatewayProbeTimeout)
-		defer cancelProbe()
-		_, err = mountrpc.ReportUsedNames.Call(probeCtx, conn, &protocol.UsedNames{})
-	}
-	if err == nil || c.ctx.Err() != nil {
-		return
 	}
 	// The gateway authorizes each run of one directory once.
-	slices.SortFunc(locations, func(a, b model.Location) int { return cmp.Compare(a.Directory, b.Directory) })
+	locations := slices.SortedFunc(maps.Keys(batch.locations), func(a, b model.Location) int {
+		return cmp.Compare(a.Directory, b.Directory)
+	})
 	for chunk := range slices.Chunk(locations, protocol.MaxUsedNameCount) {
 		c.sendUsedNames(c.ctx, &protocol.UsedNames{Locations: chunk, IsOverdue: true})
 	}

@@ -10,16 +10,12 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
-	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 const (
 	usedNameDelay = time.Second
 	// usedNameBatchLength is the number of queued names that starts a report before usedNameDelay.
 	usedNameBatchLength = protocol.MaxUsedNameCount / 4
-	// usedDirectoryInterval is the least time between two reports of a leased directory, which every
-	// path below it uses.
-	usedDirectoryInterval = 10 * time.Second
 )
 
 // usedNames tells the gateways which names and listings were answered from pages and leases, because a lost
@@ -29,17 +25,15 @@ type usedNames struct {
 	queued []model.Location
 	// unconfirmedCount includes the names of reports in flight.
 	unconfirmedCount int
-	// directories has the time of the last report of each leased directory.
-	directories observationTable
 }
 
-// recordUsedDirectory is recordUsedName for a lookup that a directory lease answers.
-func (c *Client) recordUsedDirectory(location model.Location) {
-	table, now := &c.usedNames.directories, clock.Now()
-	last := table.findObservation(location)
-	if (last == nil || now-last.time > usedDirectoryInterval) && c.recordUsedName(location) {
-		table.addObservation(observation{location: location, time: now})
-		c.recordQueuedCheck(location)
+// recordUsedDirectories follows the lookups of directories that were the last name of a path. A lookup at a gateway
+// schedules no check of a directory that the host may cache, because most are only part of the path to a file.
+func (c *Client) recordUsedDirectories(locations []model.Location) {
+	for _, location := range locations {
+		if !c.config.Strict && c.recordUsedName(location) {
+			c.recordQueuedCheck(location)
+		}
 	}
 }
 

@@ -58,6 +58,18 @@ func (r *Router) GetConn(ctx context.Context, node NodeID) (*rpc.Conn, error) {
 	return conn, nil
 }
 
+// FindConn returns the latest connection to node, which can be closed, or nil. It does not dial.
+func (r *Router) FindConn(node NodeID) *rpc.Conn {
+	if node == r.localID && r.localConn != nil {
+		return r.localConn
+	}
+	address, err := r.getAddress(node)
+	if err != nil {
+		return nil
+	}
+	return r.getEndpoint(address).conn.Load()
+}
+
 // DialStream opens a byte stream to node.
 func (r *Router) DialStream(ctx context.Context, node NodeID) (net.Conn, error) {
 	address, err := r.getAddress(node)

@@ -30,7 +30,7 @@ func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) 
 		return nil, err
 	}
 	var directory model.InodeID
-	if stat := &reply.Snapshot.Stat; stat.Kind == model.KindDirectory && !isUnreadableDirectory(stat) {
+	if isLeasable(&reply.Snapshot.Stat) {
 		directory = reply.Snapshot.Stat.Inode
 	}
 	reply.Lease = c.term.directories.Grant(c.conn, request.Lease, directory, counter)
@@ -85,8 +85,9 @@ func (c *call) findEntry(ctx context.Context, location model.Location, checkBuck
 	result, err := namespace.Lookup.Call(ctx, c.term.leader, home, query)
 	needsCheck := status.Is(err, status.Unlisted)
 	if !skipsBucket && (err == nil || status.Is(err, status.NotFound)) {
-		// A mount can open a file with the reply to any lookup.
-		needsCheck = checkBucket || c.Syncer.NeedsCheck(location) || !c.Syncer.NoteOpen(location)
+		// A mount can open a file with the reply to any lookup. It reports the leased directories that need a check.
+		isLeased := err == nil && isLeasable(&result.Reply.Snapshot.Stat)
+		needsCheck = checkBucket || c.Syncer.NeedsCheck(location) || !isLeased && !c.Syncer.NoteOpen(location)
 	}
 	query.Origin.NamesChecked = true
 	for ; needsCheck; needsCheck = err == nil && result.Reply.Snapshot.Stat.PermissionSource == model.PermissionsUnknown {
@@ -143,6 +144,10 @@ func (c *call) confirmRemovedTail(ctx context.Context, tail *model.Snapshot) err
 // isUnreadableDirectory selects a directory that a host can keep using without a lookup, which would read its marker again.
 func isUnreadableDirectory(stat *model.Stat) bool {
 	return stat.Kind == model.KindDirectory && stat.PermissionSource == model.PermissionsUnreadable
+}
+
+func isLeasable(stat *model.Stat) bool {
+	return stat.Kind == model.KindDirectory && !isUnreadableDirectory(stat)
 }
 
 func trimReply(reply *protocol.FileReply, keepContent, keepExtendedAttributes bool) {
