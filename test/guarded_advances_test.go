@@ -49,6 +49,10 @@ func TestLockOnAnotherFileAdvancesAHandleThatHasRead(t *testing.T) {
 			runShell(`exec 9< index; flock 9; (while kill -0 $$ 2>&-; do sleep 0.01; done; ` + editInShell + `) &`),
 			`NEW\n`, `NEW\n`,
 		},
+		"edit under 64 locks": {runShell(`exec 9< index; flock 9; ` +
+			`for name in {1..63}; do exec {descriptor}> $name; flock $descriptor; done; ` + editInShell + `; true`),
+			`NEW\n`, `NEW\n`,
+		},
 		"edit and unlocked append": {`update_table(b"NEW"); update_table(b"+", os.O_APPEND, None)`, "NEW.+", "NEW.+"},
 		"unlocked append and edit": {`update_table(b"+", os.O_APPEND, None); update_table(b"NEW")`, "NEW.+", "NEW.+"},
 		"edit without a lock":      {`update_table(b"NEW", lock=None)`, "old.", "NEW."},

@@ -1,45 +1,60 @@
 package model
 
-import "cmp"
+import (
+	"encoding/binary"
+	"iter"
+)
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Guard
 
 // MaxGuardCount is the most lock files that one save names.
-const MaxGuardCount = 4
+const MaxGuardCount = 64
 
-// Guard says that each revision after Base was saved under an exclusive lock on LockFile. In Stat.Guards, a
-// revision that only appends needs none.
-type Guard struct {
-	LockFile InodeID
-	Base     Revision
+// Guards pairs up to MaxGuardCount lock files with a base each: every revision after that base was saved under an
+// exclusive lock on that file. In Stat.Guards, a revision that only appends needs none. The pairs are uvarints in a
+// string, so that a Stat stays comparable, and small if it has none.
+type Guards string
+
+// All yields each lock file with its base.
+func (g Guards) All() iter.Seq2[InodeID, Revision] {
+	return func(yield func(InodeID, Revision) bool) {
+		for rest := []byte(g); len(rest) > 0; {
+			lockFile, fileBytes := binary.Uvarint(rest)
+			base, baseBytes := binary.Uvarint(rest[max(fileBytes, 0):])
+			if fileBytes <= 0 || baseBytes <= 0 || !yield(InodeID(lockFile), Revision(base)) {
+				return
+			}
+			rest = rest[fileBytes+baseBytes:]
+		}
+	}
 }
 
-// Guards has at most one Guard for each lock file. The others are zero.
-type Guards [MaxGuardCount]Guard
-
 // Extend returns the guards of the revision that follows previous and was saved under lockFiles.
-func (g *Guards) Extend(previous Revision, lockFiles []InodeID) Guards {
-	var extended Guards
-	for index, lockFile := range lockFiles[:min(len(lockFiles), MaxGuardCount)] {
-		extended[index] = Guard{LockFile: lockFile, Base: cmp.Or(g.findGuard(lockFile), &Guard{Base: previous}).Base}
+func (g Guards) Extend(previous Revision, lockFiles []InodeID) Guards {
+	var extended []byte
+	for _, lockFile := range lockFiles[:min(len(lockFiles), MaxGuardCount)] {
+		base, isFound := g.findBase(lockFile)
+		if !isFound {
+			base = previous
+		}
+		extended = binary.AppendUvarint(binary.AppendUvarint(extended, uint64(lockFile)), uint64(base))
 	}
-	return extended
+	return Guards(extended)
 }
 
 // Covers reports whether each revision after base was saved under an exclusive lock on lockFile.
-func (g *Guards) Covers(lockFile InodeID, base Revision) bool {
-	guard := g.findGuard(lockFile)
-	return guard != nil && guard.Base <= base
+func (g Guards) Covers(lockFile InodeID, base Revision) bool {
+	guardBase, isFound := g.findBase(lockFile)
+	return isFound && guardBase <= base
 }
 
-func (g *Guards) findGuard(lockFile InodeID) *Guard {
-	for index := range g {
-		if lockFile != 0 && g[index].LockFile == lockFile {
-			return &g[index]
+func (g Guards) findBase(lockFile InodeID) (_ Revision, isFound bool) {
+	for other, base := range g.All() {
+		if other == lockFile {
+			return base, true
 		}
 	}
-	return nil
+	return 0, false
 }
 
 // HasOnlyGuardedEditsAfter reports whether each revision after base is an append, or an edit in place under

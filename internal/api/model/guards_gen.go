@@ -7,141 +7,29 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Guard) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Guards) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.LockFile.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "LockFile")
-		return
-	}
-	o, err = z.Base.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Base")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Guard) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.LockFile.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LockFile")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Base.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Base")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Guard) Msgsize() (s int) {
-	s = 1 + z.LockFile.Msgsize() + z.Base.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Guards) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendArrayHeader(o, uint32(MaxGuardCount))
-	for za0001 := range z {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z[za0001].LockFile.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, za0001, "LockFile")
-			return
-		}
-		o, err = z[za0001].Base.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, za0001, "Base")
-			return
-		}
-	}
+	o = msgp.AppendString(o, string(z))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Guards) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != uint32(MaxGuardCount) {
-		err = msgp.ArrayError{Wanted: uint32(MaxGuardCount), Got: zb0001}
-		return
-	}
-	for za0001 := range z {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, za0001)
+			err = msgp.WrapError(err)
 			return
 		}
-		for zb0002 > 0 {
-			bts, err = z[za0001].LockFile.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, za0001, "LockFile")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z[za0001].Base.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, za0001, "Base")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
+		(*z) = Guards(zb0001)
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Guards) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize
-	for za0001 := range z {
-		s += 1 + z[za0001].LockFile.Msgsize() + z[za0001].Base.Msgsize()
-	}
+func (z Guards) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }

@@ -103,7 +103,7 @@ func (h *Handle) SaveLocally(isLocked bool, relatives []*Handle) {
 		stat.AppendBase = stat.Revision
 	}
 	if request.IsRewrite && !isLocked { // The host records no lock files, so any lock counts as the reader's.
-		stat.RewriteRevision, stat.RewriteGuards = stat.Revision, model.Guards{}
+		stat.RewriteRevision, stat.RewriteGuards = stat.Revision, ""
 	}
 	request.Locked, reply.Snapshot.Stat = isLocked, stat
 	if h.FinishSave(request, reply, relatives); canPublish {

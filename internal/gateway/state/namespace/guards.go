@@ -9,9 +9,9 @@ import (
 
 // resetGuards describes the newest revision of stat as one that no lock guarded.
 func resetGuards(stat *model.Stat, isRewrite bool) {
-	stat.Guards = model.Guards{}
+	stat.Guards = ""
 	if isRewrite {
-		stat.RewriteRevision, stat.RewriteGuards = stat.Revision, model.Guards{}
+		stat.RewriteRevision, stat.RewriteGuards = stat.Revision, ""
 	}
 }
 
@@ -19,10 +19,9 @@ func resetGuards(stat *model.Stat, isRewrite bool) {
 // appends, so they neither end a guard nor need one.
 func recordGuards(stat, previous *model.Stat, request *protocol.SaveRequest) {
 	var lockFiles []model.InodeID
-	for _, guard := range previous.Guards {
-		isKept := guard.LockFile != 0 && stat.AppendBase < stat.Revision
-		if isKept && !slices.Contains(request.GuardFiles, guard.LockFile) {
-			lockFiles = append(lockFiles, guard.LockFile)
+	for lockFile := range previous.Guards.All() {
+		if stat.AppendBase < stat.Revision && !slices.Contains(request.GuardFiles, lockFile) {
+			lockFiles = append(lockFiles, lockFile)
 		}
 	}
 	stat.Guards = previous.Guards.Extend(previous.AppendBase, append(lockFiles, request.GuardFiles...))
