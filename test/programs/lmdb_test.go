@@ -15,12 +15,8 @@ import (
 
 // lmdbProgram takes a directory and a role. Each commit of a writer adds one key and increments a counter.
 const lmdbProgram = `
-import fcntl, itertools, lmdb, sys, time
+import itertools, lmdb, sys, time
 directory, role = sys.argv[1:]
-if role == "list":
-    # While a dead host's lease lasts, LMDB takes it for a live user, and trusts the outdated lock file.
-    with open(directory + "/lock.mdb", "r+b") as lock_file:
-        fcntl.lockf(lock_file, fcntl.LOCK_EX)
 environment = lmdb.open(directory, map_size=1 << 28, readonly=role in ("list", "follow"))
 
 def read_keys():

@@ -22,6 +22,8 @@ var (
 	RenewLease = rpc.NewMethod[protocol.LeaseRequest, wire.Empty](401, "mount.renew_lease")
 	// ReleaseLease fences the epoch and frees its locks. It is idempotent.
 	ReleaseLease = rpc.NewMethod[protocol.LeaseRequest, wire.Empty](402, "mount.release_lease")
+	// ProbeHost fails with status.NotFound unless the host of any lease answers the lease's home now.
+	ProbeHost = rpc.NewMethod[protocol.LeaseRequest, wire.Empty](1200, "mount.probe_host")
 )
 
 // Reads. A directory that no longer exists gives status.Stale.

@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -93,6 +94,8 @@ type lockCall struct {
 	mayBeQueued, mayBeGranted bool
 	// isAbandoned means that the caller has been told of an interrupt.
 	isAbandoned bool
+	// hasMissedConflict means that isBlockedBySilentHost has once found no cause for a refusal.
+	hasMissedConflict bool
 }
 
 // runInterruptibly is run that returns soon after an interrupt, even if no gateway answers.
@@ -195,6 +198,7 @@ func (c *lockCall) obtainGrant(ctx context.Context) (*protocol.FileReply, error)
 	s, h, isBlocking := c.file.session, c.file.handle, c.options.Interrupt != nil
 	// The queue can be waiting for another lock of the caller. A request that does not block passes it.
 	isNested := isBlocking && c.isNested()
+	startTime := clock.Now()
 	for attemptCount := 1; ; attemptCount++ {
 		c.request = c.holder.newRequest(c.lock)
 		c.request.KnownRevision = h.Base().Stat.Revision
@@ -226,12 +230,38 @@ func (c *lockCall) obtainGrant(ctx context.Context) (*protocol.FileReply, error)
 			err = nil
 		case c.lock.Flock && attemptCount == 1: // A kernel reports the close that ends a flock after it has returned.
 			err = c.pause(releaseDelay)
+		case c.isBlockedBySilentHost(ctx, clock.Now()-startTime):
+			err = c.pause(lockRetryInterval)
 		}
 		if err != nil {
 			return nil, err
 		}
 		ctx = s.remote.NewCallContext()
 	}
+}
+
+// isBlockedBySilentHost follows the refusal of a request that does not block, elapsed after its start. A program asks
+// for an exclusive lock before its first shared one to learn whether the file has other users, and LMDB then trusts
+// their state. So the shared lock of a host that may be dead is no answer until that host responds or its lease ends.
+func (c *lockCall) isBlockedBySilentHost(ctx context.Context, elapsed time.Duration) (isSilent bool) {
+	s, own := c.file.session, c.holder.lease.Epoch()
+	isFirst := !c.lock.Flock && c.lock.Mode == model.LockExclusive && !c.file.handle.hasLocked
+	if !isFirst || elapsed > s.config.Timeout/2 {
+		return false
+	}
+	request := c.holder.newRequest(c.lock)
+	request.ID.Epoch = own
+	s.runUnlocked(func() {
+		conflict, err := remote.Call(ctx, s.remote, mountrpc.TestLock, request)
+		if err == nil && conflict.Mode == model.LockShared && conflict.Epoch != own {
+			_, err = remote.Call(ctx, s.remote, mountrpc.ProbeHost, &protocol.LeaseRequest{Epoch: conflict.Epoch})
+			isSilent = status.Is(err, status.NotFound)
+		}
+		if conflict != nil && conflict.Mode == model.LockNone { // The lock has ended since the refusal.
+			isSilent, c.hasMissedConflict = !c.hasMissedConflict, true
+		}
+	})
+	return isSilent
 }
 
 // giveUpFlock records, if isWaiting, that the gateway has ended the flock that the request converts. Two upgrades would

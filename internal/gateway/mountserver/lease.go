@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -24,6 +25,8 @@ type leaseKeeper struct {
 	mutex sync.Mutex
 	// Invariant: a timer that has fired is never started again.
 	timers map[model.LeaseEpoch]*serviceTimer
+	// connections has that of the last renewal in this term, for a part of the keys of timers.
+	connections map[model.LeaseEpoch]*rpc.Conn
 }
 
 func newLeaseKeeper(ctx context.Context, leader *shard.Leader, serviceTime *serviceClock) *leaseKeeper {
@@ -37,7 +40,10 @@ func newLeaseKeeper(ctx context.Context, leader *shard.Leader, serviceTime *serv
 			_ = clock.Sleep(ctx, retryDelay)
 		}
 	}
-	return &leaseKeeper{clock: serviceTime, expire: expire, timers: map[model.LeaseEpoch]*serviceTimer{}}
+	return &leaseKeeper{
+		clock: serviceTime, expire: expire,
+		timers: map[model.LeaseEpoch]*serviceTimer{}, connections: map[model.LeaseEpoch]*rpc.Conn{},
+	}
 }
 
 func (k *leaseKeeper) addLease(lease namespace.LeaseRecord) {
@@ -66,6 +72,7 @@ func (k *leaseKeeper) removeLease(epoch model.LeaseEpoch) {
 	if timer := k.timers[epoch]; timer != nil {
 		timer.Stop()
 		delete(k.timers, epoch)
+		delete(k.connections, epoch)
 	}
 }
 
@@ -74,6 +81,7 @@ func (c *call) acquireLease(ctx context.Context, request *protocol.AcquireLeaseR
 	if err != nil {
 		return nil, err
 	}
+	c.term.leases.recordConnection(lease.Epoch, c.conn)
 	return &protocol.Lease{
 		Epoch: lease.Epoch, Duration: lease.Duration, PinInterval: c.PinInterval,
 		Host: lease.Host, Prefix: c.identity.Prefix, ReadOnly: c.identity.ReadOnly, RootSquash: c.identity.RootSquash,
@@ -99,6 +107,9 @@ func (c *call) renewLease(ctx context.Context, request *protocol.LeaseRequest) (
 	}
 	if err == nil && !c.term.leases.extendLease(lease) {
 		err = status.Errorf(status.Fenced, "lease epoch %d was not renewed within %v", request.Epoch, lease.Duration)
+	}
+	if err == nil {
+		c.term.leases.recordConnection(request.Epoch, c.conn)
 	}
 	return nil, err
 }

@@ -90,6 +90,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.AcquireLease, (*call).acquireLease)
 	handleAtLeader(s, mountrpc.RenewLease, (*call).renewLease)
 	handleAtLeader(s, mountrpc.ReleaseLease, (*call).releaseLease)
+	handleAtLeader(s, mountrpc.ProbeHost, (*call).probeHost)
 	handleAtLeader(s, mountrpc.Lookup, (*call).lookupName)
 	handleAtLeader(s, mountrpc.LookupFile, (*call).lookupFile)
 	handleAtLeader(s, mountrpc.GetFile, (*call).getFile)
