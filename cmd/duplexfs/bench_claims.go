@@ -19,7 +19,7 @@ const defaultClaimsDocuments = 1_000_000
 
 // addClaimsBenchmark registers a benchmark that runs the claims workload, by default at load 0.1.
 func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims.Config) (report any, err error)) *benchTarget {
-	config := claims.Config{IntakeShare: 0.1}
+	config := claims.Config{IntakeShare: 0.1, OwnsProcess: true}
 	var startAt int64
 	var target *benchTarget
 	target = addBenchmark(command, 8, defaultClaimsDocuments, func(ctx context.Context, info *devcluster.Info) (any, error) {
@@ -50,6 +50,7 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 	flags.IntVar(&config.DocumentSetCount, "document-sets", 1, "divide the documents and the load into this many sets, each with its own popularity ranking")
 	flags.BoolVar(&config.HasUniformKeys, "uniform-keys", false, "draw documents uniformly instead of by Zipf")
 	flags.BoolVar(&config.HasHostAffinity, "host-affinity", false, "keep each host in one claim for about 30 actions")
+	flags.BoolVar(&config.PinsHosts, "pin-hosts", false, "run each mount, and the calls of its host, on one core")
 	flags.BoolVar(&config.Sparse, "sparse", false, "prepare only the documents that the schedule uses; implied without enough --seed-objects")
 	flags.BoolVar(&config.SkipPreparation, "skip-preparation", false, "do not list the directories first, because an earlier run has")
 	flags.IntVar(&config.GeneratorCount, "generators", 1, "number of processes that share the load, each with its own mounts")

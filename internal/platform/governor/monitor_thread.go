@@ -26,10 +26,10 @@ func findMonitorThread() (string, error) {
 }
 
 // setMonitorSlack needs CAP_SYS_NICE.
-func setMonitorSlack() error {
+func setMonitorSlack(slack time.Duration) error {
 	id, err := findMonitorThread()
 	if err != nil {
 		return err
 	}
-	return os.WriteFile("/proc/"+id+"/timerslack_ns", strconv.AppendInt(nil, monitorSlack.Nanoseconds(), 10), 0)
+	return os.WriteFile("/proc/"+id+"/timerslack_ns", strconv.AppendInt(nil, slack.Nanoseconds(), 10), 0)
 }

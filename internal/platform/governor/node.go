@@ -24,7 +24,7 @@ func StartForNode() (stop func()) {
 	if g == nil {
 		return func() {}
 	}
-	if err := setMonitorSlack(); err != nil {
+	if err := setMonitorSlack(monitorSlack); err != nil {
 		slog.Debug("cannot set the timer slack of the runtime's monitor thread", "error", err)
 	}
 	var sampler sync.WaitGroup

@@ -18,9 +18,11 @@ import (
 type execution struct {
 	*generator
 	action
-	ctx        context.Context
-	source     rand.PCG
-	objects    bench.Objects
+	ctx     context.Context
+	source  rand.PCG
+	objects bench.Objects
+	// loadClient, if not nil, replaces objects for PUTs and GETs.
+	loadClient *bench.BlockingObjects
 	host       bench.Host
 	queueDelay time.Duration
 	buffer     []byte
@@ -75,11 +77,18 @@ func (e *execution) statDocument() error {
 
 // fetchContent returns bytes that are valid until the next use of e.buffer.
 func (e *execution) fetchContent(side side, key string) (content []byte, err error) {
-	if side == objectSide {
-		return e.objects.GetObject(e.ctx, key)
+	switch {
+	case side == fileSide:
+		content, err = e.host.ReadFile(key, e.buffer)
+	case e.loadClient != nil:
+		content, err = e.loadClient.GetObject(e.ctx, key, e.buffer)
+	default:
+		content, err = e.objects.GetObject(e.ctx, key)
 	}
-	e.buffer, err = e.host.ReadFile(key, e.buffer)
-	return e.buffer, err
+	if cap(content) > cap(e.buffer) {
+		e.buffer = content
+	}
+	return content, err
 }
 
 // decodeContent returns the header of content. A checksum mismatch is also recorded as a violation.
@@ -152,6 +161,9 @@ func (e *execution) writeContent(side side, key string, header simdata.Header) (
 	content := e.generateContent(header)
 	if side == objectSide {
 		e.results.addBytes(objectSide, len(content))
+		if e.loadClient != nil {
+			return e.loadClient.PutObject(e.ctx, key, content)
+		}
 		return e.objects.PutObject(e.ctx, key, content)
 	}
 	return false, e.host.CreateFile(key, func(file bench.OpenFile) error {

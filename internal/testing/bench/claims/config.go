@@ -72,6 +72,10 @@ type Config struct {
 	ReportIncident func(duration time.Duration, err error)
 	// DropsLateActions makes an action that cannot start in time count as dropped, instead of as failed.
 	DropsLateActions bool
+	// OwnsProcess lets the run change settings of the Go runtime during the load.
+	OwnsProcess bool
+	// PinsHosts runs each mount, and the calls of its host, on one core during the load.
+	PinsHosts bool
 	// ProfileDirectory, if set, receives the files of bench.RecordProfiles.
 	ProfileDirectory string
 	// DuringLoad, if set, runs beside the load. Its context ends with the schedule.
@@ -88,6 +92,8 @@ func (c *Config) validate() error {
 	switch {
 	case c.InProcessHostCount < 0 || c.InProcessHostCount > maxHostCount:
 		return fmt.Errorf("the in-process host count is %d, expected 0 to %d", c.InProcessHostCount, maxHostCount)
+	case c.InProcessHostCount > 0 && c.PinsHosts:
+		return errors.New("in-process hosts have no mount to pin")
 	case c.getHostCount() == 0:
 		return errors.New("the cluster has no mounts")
 	case !(c.FileLoad > 0 && c.ObjectLoad > 0) || c.Duration <= 0:

@@ -46,5 +46,8 @@ func (q *editQueues) finishEdit(rank int) (next action, exists bool) {
 		queue.runningCount--
 	}
 	q.byRank[rank] = queue
+	if queue.runningCount == 0 {
+		delete(q.byRank, rank)
+	}
 	return next, exists
 }

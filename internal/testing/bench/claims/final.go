@@ -37,8 +37,8 @@ func (g *generator) checkFinalState(ctx context.Context) error {
 	retries.SetLimit(maxRetriedCheckCount)
 	err := bench.RunParallel(ctx, "comparing both sides", bulkWorkerCount, len(checks), func(_, index int) error {
 		attempt := func() error {
-			group := index / checksPerMount
-			return g.withExecution(ctx, action{hostIndex: group % len(g.hosts), random: uint64(group)}, checks[index].compare)
+			next := action{hostIndex: index / checksPerMount % len(g.hosts), random: uint64(index / checksPerMount)}
+			return g.withExecution(ctx, next, checks[index].compare)
 		}
 		if attempt() != nil {
 			retries.Go(func() error {

@@ -12,17 +12,14 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/governor"
 	"duplexfs.dev/duplexfs/internal/platform/progress"
-	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 	"duplexfs.dev/duplexfs/internal/testing/bench"
 	"duplexfs.dev/duplexfs/internal/testing/bench/sessionhost"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 const (
-	// Each kind of action has its own queue and workers, so that a contended lock delays no stat.
-	fileWorkerCount   = 256
-	objectWorkerCount = 1024
 	// maxQueueDelay ends an overloaded run: an action that cannot start within it counts as failed.
 	maxQueueDelay = 30 * time.Second
 	// startDelay is the time for all generators to learn that the last one is ready.
@@ -34,7 +31,9 @@ type generator struct {
 	config  Config
 	keys    keyspace
 	clients []bench.Objects // One for each endpoint.
-	hosts   []bench.Host
+	// loadClients is empty, or has a client of each endpoint for the scheduled PUTs and GETs.
+	loadClients []*bench.BlockingObjects
+	hosts       []bench.Host
 	// directories holds the intake directory and then the listed claims.
 	directories []string
 	results     *Results
@@ -46,6 +45,7 @@ type generator struct {
 	history        *history
 	newFiles       [2]fileSet // By the side that created them.
 	racedRanks     sync.Map
+	kindQueues     [actionKindCount]*kindQueue
 	editQueues     editQueues
 	unreadRemovals unreadRemovals
 
@@ -78,6 +78,7 @@ func Run(ctx context.Context, config Config) (*Results, error) {
 
 func runOnHosts(ctx context.Context, config Config, hosts []bench.Host) (*Results, error) {
 	g := &generator{config: config, keys: newKeyspace(&config), hosts: hosts, results: newResults(&config)}
+	g.kindQueues = newKindQueues()
 	info, endpoints := *config.Cluster, config.Cluster.S3Endpoints
 	if len(endpoints) == 0 {
 		endpoints = []string{info.S3Endpoint}
@@ -89,6 +90,12 @@ func runOnHosts(ctx context.Context, config Config, hosts []bench.Host) (*Result
 		}
 		defer objects.Close()
 		g.clients = append(g.clients, objects)
+		loadClient := bench.NewBlockingObjects(&info, objects)
+		// In-process hosts need their processors, which a blocked thread would hold.
+		if loadClient != nil && config.InProcessHostCount == 0 {
+			defer loadClient.Close()
+			g.loadClients = append(g.loadClients, loadClient)
+		}
 	}
 	g.recordFeedFaults(ctx)
 	g.config.ConvergenceTimeout = cmp.Or(config.ConvergenceTimeout, bench.ConvergenceLimit+g.results.FeedDelay)
@@ -98,11 +105,10 @@ func runOnHosts(ctx context.Context, config Config, hosts []bench.Host) (*Result
 	}
 	slog.Info("the documents are prepared", "duration", time.Since(preparationStart).Round(time.Millisecond))
 	earlierCopies := g.measureRetainedCopies(ctx)
-	if err := g.waitForStart(ctx); err != nil {
+	err := g.applyLoad(ctx)
+	if err != nil {
 		return nil, err
 	}
-	slog.Info("starting the load", "seed", config.Seed, "duration", config.Duration)
-	g.applyLoad(ctx)
 	g.probes.Wait()
 	if err := g.checkFinalState(ctx); err != nil {
 		return nil, context.Cause(ctx)
@@ -145,7 +151,19 @@ func (g *generator) waitForStart(ctx context.Context) error {
 	return clock.Sleep(ctx, delay)
 }
 
-func (g *generator) applyLoad(ctx context.Context) {
+func (g *generator) applyLoad(ctx context.Context) error {
+	if g.config.OwnsProcess && g.config.InProcessHostCount == 0 {
+		defer governor.StartForBlockingCallers()()
+	}
+	cores, err := g.pinMounts()
+	defer g.unpinMounts(cores)
+	if err == nil {
+		err = g.waitForStart(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	slog.Info("starting the load", "seed", g.config.Seed, "duration", g.config.Duration)
 	// The first generator measures the gateways and the store.
 	metered := g.config.Cluster
 	if g.config.GeneratorIndex > 0 {
@@ -156,7 +174,7 @@ func (g *generator) applyLoad(ctx context.Context) {
 
 	scheduleCtx, cancel := context.WithTimeout(ctx, g.config.Duration)
 	defer cancel()
-	var background, actions sync.WaitGroup
+	var background sync.WaitGroup
 	background.Go(func() { g.monitorBacklog(scheduleCtx) })
 	addresses := g.config.Cluster.EchoAddresses
 	for index := range min(len(addresses), maxFloorProbeCount) {
@@ -169,32 +187,12 @@ func (g *generator) applyLoad(ctx context.Context) {
 	if g.config.ProfileDirectory != "" {
 		background.Go(func() { g.results.Problems.AddFailure(g.recordProfiles(ctx)) })
 	}
-	var pools [actionKindCount]*workqueue.Pool[action]
-	for kind, definition := range actionDefinitions {
-		workerCount := fileWorkerCount
-		if definition.putShare > 0 {
-			workerCount = objectWorkerCount
-		}
-		pools[kind] = workqueue.NewPool(workerCount, workerCount, func(next action) {
-			defer actions.Done()
-			g.serveAction(ctx, next)
-		})
-		defer pools[kind].Close()
-	}
-
-	for next := range generateSchedule(&g.config) {
-		time.Sleep(next.offset - g.getElapsed())
-		if ctx.Err() != nil {
-			break
-		}
-		actions.Add(1)
-		pools[next.kind].Submit(next)
-	}
-	actions.Wait()
+	g.dispatchActions(ctx, cores)
 	g.results.Elapsed, g.results.Usage = max(g.getElapsed(), g.config.Duration), meter.ReadUsage()
 	g.results.BucketRequests = countRequests()
 	background.Wait()
 	g.recordFeedFaults(ctx)
+	return nil
 }
 
 // recordProfiles omits the first quarter of the run, in which the caches are cold.
@@ -207,7 +205,15 @@ func (g *generator) recordProfiles(ctx context.Context) error {
 	return bench.RecordProfiles(ctx, g.config.Cluster, g.config.ProfileDirectory, g.config.Duration-warmUp)
 }
 
+// serveAction runs next, unless it must wait in a queue, and then the actions that have waited for its end.
 func (g *generator) serveAction(ctx context.Context, next action) {
+	queue := g.kindQueues[next.kind]
+	for isAdmitted := queue.admitAction(next); isAdmitted; next, isAdmitted = queue.finishAction() {
+		g.serveAdmittedAction(ctx, next)
+	}
+}
+
+func (g *generator) serveAdmittedAction(ctx context.Context, next action) {
 	if next.kind != editAction {
 		g.runAction(ctx, next)
 		return
@@ -241,12 +247,15 @@ func (e *execution) measureAction() error {
 		}
 		return fmt.Errorf("overloaded: %s did not start within %v of its schedule", actionDefinitions[e.kind].name, maxQueueDelay)
 	}
-	if e.kind == statAction {
-		e.results.StartDelay.Record(e.queueDelay)
+	if len(e.loadClients) > 0 {
+		e.loadClient = e.loadClients[e.random%uint64(len(e.loadClients))]
 	}
 	err := e.performAction()
 	if err == nil {
 		e.results.recordAction(e.kind, e.offset, e.getElapsed()-e.offset)
+	}
+	if e.kind == statAction {
+		e.results.StartDelay.Record(e.queueDelay)
 	}
 	return err
 }

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
+	"duplexfs.dev/duplexfs/internal/testing/bench"
 	"duplexfs.dev/duplexfs/internal/testing/bench/claims"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
@@ -23,17 +21,12 @@ type OverloadReport struct {
 
 // RunOverload runs the claims workload while all gateways share coreCount cores, or all cores if that is 0.
 func RunOverload(ctx context.Context, config claims.Config, coreCount int) (*OverloadReport, error) {
-	var allCores, sharedCores unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allCores); err != nil {
+	allCores, err := bench.ListCores()
+	if err != nil {
 		return nil, err
 	}
-	if coreCount < 0 || coreCount > allCores.Count() {
-		return nil, fmt.Errorf("--gateway-cores is %d, expected 0 to %d", coreCount, allCores.Count())
-	}
-	for core := 0; sharedCores.Count() < coreCount; core++ {
-		if allCores.IsSet(core) {
-			sharedCores.Set(core)
-		}
+	if coreCount < 0 || coreCount > len(allCores) {
+		return nil, fmt.Errorf("--gateway-cores is %d, expected 0 to %d", coreCount, len(allCores))
 	}
 	gateways := config.Cluster.Gateways
 	if coreCount == 0 {
@@ -45,9 +38,9 @@ func RunOverload(ctx context.Context, config claims.Config, coreCount int) (*Ove
 		if otherWork != nil {
 			group.Go(func() error { return otherWork(ctx) })
 		}
-		err := setAffinity(gateways, &sharedCores)
+		err := setAffinity(gateways, allCores[:coreCount])
 		report.PrivateMiBTrend = sampleMemory(ctx, config.Cluster, config.Duration/10)
-		return errors.Join(err, setAffinity(gateways, &allCores), group.Wait())
+		return errors.Join(err, setAffinity(gateways, allCores), group.Wait())
 	}
 	results, err := claims.Run(ctx, config)
 	if err != nil {
@@ -57,17 +50,11 @@ func RunOverload(ctx context.Context, config claims.Config, coreCount int) (*Ove
 	return report, nil
 }
 
-// setAffinity makes two passes, because a thread that starts during the first can inherit the previous cores.
-func setAffinity(nodes []devcluster.NodeInfo, cores *unix.CPUSet) error {
-	for _, node := range slices.Repeat(nodes, 2) {
-		threads, err := procfs.AllThreads(node.PID)
+func setAffinity(nodes []devcluster.NodeInfo, cores []int) error {
+	for _, node := range nodes {
+		err := bench.SetProcessCores(node.PID, cores)
 		if err != nil {
 			return fmt.Errorf("--gateway-cores needs the gateways on this machine: %w", err)
-		}
-		for _, thread := range threads {
-			if err := unix.SchedSetaffinity(thread.PID, cores); err != nil && !errors.Is(err, unix.ESRCH) {
-				return err
-			}
 		}
 	}
 	return nil
