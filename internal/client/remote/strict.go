@@ -8,6 +8,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 )
 
+// IsStrict returns Config.Strict.
+func (c *Client) IsStrict() bool { return c.config.Strict }
+
 // These calls do nothing without Config.Strict.
 
 // AwaitExport waits until the bucket has the saves of a file.

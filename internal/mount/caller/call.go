@@ -26,6 +26,9 @@ const (
 	legacyOpen   = 2
 	legacyStat   = 4
 	legacyLstat  = 6
+	legacyAccess = 21
+	legacyRename = 82
+	legacyMkdir  = 83
 	legacyUnlink = 87
 )
 
@@ -147,6 +150,22 @@ func (c *Call) IsStat() bool {
 	const i386Fstat64 = 197 // No amd64 call with this number sends a GETATTR.
 	return c.number == unix.SYS_FSTAT || c.number == unix.SYS_NEWFSTATAT || c.number == unix.SYS_STATX ||
 		c.number == i386Fstat64
+}
+
+// ResolvesPath reports whether c is known to have a path, whose resolution the kernel repeats after ESTALE.
+func (c *Call) ResolvesPath() bool {
+	switch c.number {
+	case unix.SYS_NEWFSTATAT:
+		return c.arguments[3]&unix.AT_EMPTY_PATH == 0
+	case unix.SYS_STATX:
+		return c.arguments[2]&unix.AT_EMPTY_PATH == 0
+	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR, unix.SYS_EXECVE,
+		unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_READLINKAT:
+		return true
+	case legacyOpen, legacyStat, legacyLstat, legacyAccess, legacyRename, legacyMkdir, legacyUnlink:
+		return runtime.GOARCH == "amd64"
+	}
+	return false
 }
 
 // IsIoctl reports whether c is an ioctl.

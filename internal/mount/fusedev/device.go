@@ -234,16 +234,24 @@ func (d *Device) answerRequest(request *buffer) {
 		d.writeNonblocking(reply.bytes[:byteCount])
 	}
 	if header.Opcode == opcodeLookup && byteCount > int(outHeaderBytes) && time.Since(startTime) > lateReplyDelay {
-		d.expireLateEntry(viewEntry(reply))
+		d.expireLateEntry(request, viewEntry(reply))
 	}
 }
 
-// expireLateEntry withdraws the attribute timeout of a slow reply about a directory. The kernel counts it from
-// the reply's arrival, and this process may have been paused after it computed it.
-func (d *Device) expireLateEntry(entry *fuse.EntryOut) {
-	if node := entry.NodeId; entry.IsDir() && entry.AttrTimeout() > 0 {
-		time.AfterFunc(time.Millisecond, func() { d.InvalidateAttributes(node) })
+// expireLateEntry withdraws the timeouts of a slow reply to lookup about a directory. The kernel counts them from
+// the reply's arrival, and this process may have been paused after it computed them.
+func (d *Device) expireLateEntry(lookup *buffer, entry *fuse.EntryOut) {
+	node, parent, entryTimeout := entry.NodeId, viewRequest[fuse.InHeader](lookup).NodeId, entry.EntryTimeout()
+	if !entry.IsDir() || entry.AttrTimeout()+entryTimeout == 0 {
+		return
 	}
+	name := unix.ByteSliceToString(lookup.bytes[unsafe.Sizeof(fuse.InHeader{}):])
+	time.AfterFunc(time.Millisecond, func() {
+		d.InvalidateAttributes(node)
+		if entryTimeout > 0 {
+			d.ExpireEntry(parent, name, entryTimeout)
+		}
+	})
 }
 
 func getPayloadLimit(request *buffer) int {

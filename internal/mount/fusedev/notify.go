@@ -1,6 +1,7 @@
 package fusedev
 
 import (
+	"context"
 	"encoding/binary"
 	"os"
 	"slices"
@@ -70,16 +71,31 @@ func (d *Device) StorePages(node uint64, byteCount int, fill func([]byte) bool) 
 
 // DropEntry frees the entry of name, and its inode if that is unused. It waits for the operations in parent.
 func (d *Device) DropEntry(parent uint64, name string) {
+	d.invalidateEntry(parent, name, 0, dropEntryTimeout)
+}
+
+// ExpireEntry makes the next use of name a LOOKUP. Unlike DropEntry it keeps working directories and mounts below that
+// name. It waits for the operations in parent, and returns after timeout at the latest.
+func (d *Device) ExpireEntry(parent uint64, name string, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	go func() { // ends with the operations in parent
+		defer cancel()
+		d.invalidateEntry(parent, name, fuse.EXPIRE_ONLY, timeout)
+	}()
+	<-ctx.Done()
+}
+
+func (d *Device) invalidateEntry(parent uint64, name string, flags uint32, timeout time.Duration) {
 	locksParent := func(header *fuse.InHeader) bool {
 		isRename := header.Opcode == opcodeRename || header.Opcode == opcodeRename2
 		return header.NodeId == parent || isRename && (*fuse.RenameIn)(unsafe.Pointer(header)).Newdir == parent
 	}
 	for startTime := time.Now(); d.active.hasStalled(locksParent); time.Sleep(stallPollInterval) {
-		if time.Since(startTime) > dropEntryTimeout {
+		if time.Since(startTime) > timeout {
 			return
 		}
 	}
-	entry := fuse.NotifyInvalEntryOut{Parent: parent, NameLen: uint32(len(name))}
+	entry := fuse.NotifyInvalEntryOut{Parent: parent, NameLen: uint32(len(name)), Flags: flags}
 	_ = d.sendNotification(fuse.NOTIFY_INVAL_ENTRY, viewBytes(&entry), append([]byte(name), 0))
 }
 

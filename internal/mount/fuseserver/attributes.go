@@ -57,13 +57,15 @@ func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.Att
 	header := &input.InHeader
 	s.mutex.Lock()
 	target, state := s.nodes[input.NodeId], s.threads.getState(getThread(header))
-	view, hasLookup := target.newView(), state.hasFound(target.id)
+	view, hasLookup, isEntryChanging := target.newView(), state.hasFound(target.id), target.entry.isChanging
 	// The open that follows a retried lookup needs the size of that lookup.
 	isCurrent := clock.Now()-target.kernel.replyTime <= fileAttributeTimeout || hasLookup && state.isRetrying()
 	s.mutex.Unlock()
 
 	stat, err := view.stat, error(nil)
 	switch {
+	case isEntryChanging && s.refusesWalk(view.id, getThread(header)):
+		return statusStale
 	case stat.Kind == model.KindDirectory:
 		if stat, err = s.getDirectoryStat(&view); err == nil {
 			s.refreshEntryChangeTime(view.id)
@@ -98,7 +100,8 @@ func (s *server) replyAttributes(header *fuse.InHeader, stat *model.Stat, out *f
 	case target.useCount == 0 && stat.Kind == target.stat.Kind && stat.Inode == target.stat.Inode:
 		s.updateFileStat(target, stat, thread)
 	}
-	out.SetTimeout(s.fillReply(&out.Attr, target, thread))
+	timeout, _ := s.fillReply(&out.Attr, target, thread)
+	out.SetTimeout(timeout)
 	if target.shown != nil && target.shown.file.GetStatus().IsUnlinked {
 		out.Nlink = 0
 	}

@@ -7,10 +7,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/remote"
-	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -18,6 +16,9 @@ import (
 type directoryState struct {
 	// addTime is when the kernel was first given the node, on clock.Now.
 	addTime time.Duration
+	entry   cachedEntry
+	// contendedUntil is the time on clock.Now before which the kernel must not cache the entries in the directory.
+	contendedUntil time.Duration
 	// entryChangeTime is the latest known change of the entries, on the gateway's clock.
 	entryChangeTime int64
 	// needsEntryChangeTime means that a program has opened the directory since that time was last fetched.
@@ -90,7 +91,7 @@ func (s *server) getDirectoryStat(target *nodeView) (model.Stat, error) {
 	return stat, cmp.Or(followErr, err)
 }
 
-// applyDirectoryLease returns how long the kernel may cache a directory. It requires s.mutex, under which the reply
+// applyDirectoryLease returns the remaining time of the lease of directory. It requires s.mutex, under which the reply
 // must be recorded: a recall then either precedes this call or sees that record.
 func (s *server) applyDirectoryLease(directory *node) time.Duration {
 	stat, remaining := s.remote.GetLeasedDirectory(directory.location)
@@ -98,9 +99,6 @@ func (s *server) applyDirectoryLease(directory *node) time.Duration {
 		return 0
 	}
 	directory.stat = stat
-	if directory.needsEntryChangeTime {
-		return 0
-	}
 	return remaining
 }
 
@@ -129,23 +127,6 @@ func (s *server) recordEntryChange(parent uint64, changeTime int64) {
 	directory.entryChangeTime = max(directory.entryChangeTime, changeTime)
 }
 
-// RecallDirectory implements remote.DirectoryObserver.
-func (s *server) RecallDirectory(directory model.InodeID) {
-	s.mutex.Lock()
-	recalled := s.nodes[s.getNodeID(directory)]
-	if recalled == nil || clock.Now()-recalled.kernel.replyTime > dirlease.Duration {
-		s.mutex.Unlock()
-		return
-	}
-	var delay time.Duration
-	if recalled.useCount == 0 { // The kernel cannot be told of a node before it has applied the first reply.
-		delay = typicalReplyDelay - (clock.Now() - recalled.addTime)
-	}
-	s.mutex.Unlock()
-	time.Sleep(delay)
-	s.device.InvalidateAttributes(recalled.id)
-}
-
 // DescribeDirectory implements remote.DirectoryObserver. The kernel keeps every ancestor of an open file.
 func (s *server) DescribeDirectory(directory model.InodeID) (model.Location, model.Attributes, bool) {
 	s.mutex.Lock()
@@ -155,18 +136,4 @@ func (s *server) DescribeDirectory(directory model.InodeID) (model.Location, mod
 		return model.Location{}, model.Attributes{}, false
 	}
 	return found.location, found.stat.Attributes, found.id != fuse.FUSE_ROOT_ID
-}
-
-// beginDirectoryChange tells recalls that this host is changing target, if that is a directory, so the kernel has
-// that node. target may be nil. It requires s.mutex, and the returned function does not.
-func (s *server) beginDirectoryChange(target *node) (endChange func()) {
-	if target == nil || !target.isDirectory() {
-		return func() {}
-	}
-	target.useCount++
-	return func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		target.useCount--
-	}
 }

@@ -21,8 +21,10 @@ import (
 type lookup struct {
 	thread   caller.Thread
 	location model.Location
-	isRetry  bool
-	call     caller.Call
+	// startTime is on clock.Now.
+	startTime time.Duration
+	isRetry   bool
+	call      caller.Call
 	// openFlags is valid if isOpening.
 	isOpening bool
 	openFlags uint32
@@ -51,7 +53,7 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 	if code := s.checkSquashedAccess(header, header.NodeId, fuse.X_OK); !code.Ok() {
 		return code
 	}
-	request := lookup{thread: getThread(header), location: s.makeLocation(header.NodeId, name)}
+	request := lookup{thread: getThread(header), location: s.makeLocation(header.NodeId, name), startTime: clock.Now()}
 	options, isAnswered := s.prepareLookup(&request)
 	code := fuse.OK
 	if !isAnswered {
@@ -81,7 +83,7 @@ func (s *server) prepareLookup(request *lookup) (options remote.LookupOptions, i
 	var cached protocol.FileRevision
 	s.mutex.Lock()
 	state, known := s.threads.getState(request.thread), s.entries[request.location]
-	previous, isRecent := state.open, clock.Now()-state.lookupTime < maxReplyDelay
+	previous, isRecent := state.open, request.startTime-state.lookupTime < maxReplyDelay
 	request.isRetry = state.isRetrying()
 	if request.isRetry && state.isOpening {
 		request.isOpening, request.openFlags = true, state.openFlags
@@ -195,11 +197,8 @@ func (s *server) replyDirectory(request *lookup, out *fuse.EntryOut) fuse.Status
 	if s.getNodeID(stat.Inode) == fuse.FUSE_ROOT_ID {
 		return fuse.Status(syscall.ELOOP) // Another host has moved the mounted subdirectory below a former child.
 	}
-	// If the thread's previous lookup has found the directory under another name, those can be the source and the
-	// target of a rename that another host has just made. The kernel would report success without a request.
 	state := s.threads.getState(thread)
-	previous := state.foundDirectory
-	if previous.Inode == found.Inode && previous.Location != found.Location && thread.MayBeRenaming() {
+	if s.hasFoundOtherName(request, found) && thread.MayBeRenaming() {
 		request.isRetry = true
 		s.recordFailedLookup(request)
 		return statusStale
@@ -209,24 +208,49 @@ func (s *server) replyDirectory(request *lookup, out *fuse.EntryOut) fuse.Status
 	return fuse.OK
 }
 
-// fillEntry is the source of every entry that the kernel gets. It sets no entry timeout, because the expiry of an entry
-// would have to wait for the calls in its directory. It requires s.mutex.
+// hasFoundOtherName reports whether the call of request can have found a directory under another name before. Those
+// can be the source and the target of a rename that another host has just made, and the kernel would report success
+// without a request. It requires s.mutex.
+func (s *server) hasFoundOtherName(request *lookup, found model.FileRef) bool {
+	previous := s.threads.getState(request.thread).foundDirectory
+	if previous.Inode == found.Inode {
+		return previous.Location != found.Location
+	}
+	known := s.nodes[s.getNodeID(found.Inode)]
+	if known == nil || known.isDetached || known.location == found.Location ||
+		known.location.Directory != found.Location.Directory {
+		return false
+	}
+	mayHaveUsedEntry := !known.entry.hasRefusedMove && request.startTime < known.entry.deadline+maxReplyDelay
+	known.entry.hasRefusedMove = true // The retry uses no cached entry.
+	return mayHaveUsedEntry
+}
+
+// fillEntry is the source of every entry that the kernel gets. It requires s.mutex.
 func (s *server) fillEntry(out *fuse.EntryOut, target *node, thread caller.Thread) {
 	target.lookupCount++
 	s.recency.MoveToFront(target.element)
 	out.NodeId = target.id
-	out.SetAttrTimeout(s.fillReply(&out.Attr, target, thread))
+	attributeTimeout, leaseTime := s.fillReply(&out.Attr, target, thread)
+	out.SetAttrTimeout(attributeTimeout)
+	if leaseTime > 0 {
+		out.SetEntryTimeout(s.grantEntryTimeout(target, leaseTime, thread))
+	}
 }
 
-// fillReply describes target to thread, and returns how long the kernel may cache that. It requires s.mutex.
-func (s *server) fillReply(out *fuse.Attr, target *node, thread caller.Thread) (timeout time.Duration) {
+// fillReply describes target to thread. It returns how long the kernel may cache that, and how long the lease of a
+// directory lasts. It requires s.mutex.
+func (s *server) fillReply(out *fuse.Attr, target *node, thread caller.Thread) (timeout, leaseTime time.Duration) {
 	switch {
 	case target.isDirectory():
-		timeout = s.applyDirectoryLease(target)
+		leaseTime = s.applyDirectoryLease(target)
+		if !target.needsEntryChangeTime {
+			timeout = leaseTime
+		}
 	case !target.hasChanged.Load():
 		timeout = fileAttributeTimeout
 	}
 	target.kernel.recordReply(&target.stat, thread)
 	target.fillAttributes(out, &target.stat)
-	return timeout
+	return timeout, leaseTime
 }

@@ -150,7 +150,7 @@ func (s *server) removeName(header *fuse.InHeader, name string, isDirectory bool
 
 func (s *server) removeEntryAt(header *fuse.InHeader, location model.Location, isDirectory bool) error {
 	s.mutex.Lock()
-	defer s.beginDirectoryChange(s.entries[location])()
+	defer s.beginEntryChange(s.entries[location], getThread(header))()
 	s.mutex.Unlock()
 	request := &protocol.RemoveRequest{
 		Location: location, IsDirectory: isDirectory,
@@ -192,8 +192,8 @@ func (s *server) renameEntry(input *fuse.RenameIn, source, target model.Location
 	header := &input.InHeader
 	s.mutex.Lock()
 	moved := s.entries[source]
-	defer s.beginDirectoryChange(moved)()
-	defer s.beginDirectoryChange(s.entries[target])()
+	defer s.beginEntryChange(moved, getThread(header))()
+	defer s.beginEntryChange(s.entries[target], getThread(header))()
 	defer s.prepareImpliedSave(header, moved)()
 	s.mutex.Unlock()
 	request := &protocol.RenameRequest{

@@ -145,6 +145,9 @@ func (s *server) replaceDirectory(lost *nodeView, location model.Location, stat 
 			s.setEntry(model.Location{Directory: stat.Inode, Name: child.location.Name}, child)
 		}
 	}
+	if target.id == fuse.FUSE_ROOT_ID { // Only the root has a successor while its subdirectories exist.
+		s.expireChildEntries(stat.Inode)
+	}
 }
 
 // followReplacedDirectory lets a lookup that has found a directory return the node of a pruned

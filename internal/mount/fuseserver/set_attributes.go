@@ -143,7 +143,7 @@ func (s *server) setAttributes(target *attributeTarget, request *protocol.SetAtt
 		return s.session.SetAttributes(changer, request)
 	}
 	s.mutex.Lock()
-	defer s.beginDirectoryChange(s.nodes[target.id])()
+	defer s.beginDirectoryChange(s.nodes[target.id], getThread(target.header))()
 	s.mutex.Unlock()
 	for {
 		stat, err := s.session.SetAttributes(changer, request)
