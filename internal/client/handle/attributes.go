@@ -95,8 +95,8 @@ func (h *Handle) TakeModifyTime() int64 {
 	return h.modifyTime
 }
 
-// DescribeTruncation returns the unsaved truncation of h, or nil if no save can publish one. newID becomes its ID unless
-// RecordPendingPermissions has recorded another.
+// DescribeTruncation returns the unsaved truncation of h, or nil if no save can publish one. newID becomes its ID
+// unless RecordPendingPermissions has recorded another.
 func (h *Handle) DescribeTruncation(newID uint64) *protocol.UnsavedTruncation {
 	if !h.IsTruncated() || !h.IsAttached() || h.isUnfinished || h.failure != nil {
 		return nil

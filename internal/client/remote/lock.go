@@ -3,16 +3,11 @@ package remote
 import (
 	"context"
 	"errors"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
-	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
-
-// withdrawalTimeout is how long an interrupted lock request waits for the gateways.
-const withdrawalTimeout = time.Second
 
 // ErrInterrupted is the result of a blocking lock request that was withdrawn.
 var ErrInterrupted = errors.New("the lock request was interrupted")
@@ -103,21 +98,4 @@ func (c *Client) LowerLock(ctx context.Context, held *Lease, request *protocol.L
 	}
 	_, err := c.sendLock(ctx, held, request)
 	return err
-}
-
-// WithInterrupt returns a context that ends withdrawalTimeout after interrupt is closed. interrupt may be nil.
-func WithInterrupt(parent context.Context, interrupt <-chan struct{}) (context.Context, context.CancelFunc) {
-	if interrupt == nil {
-		return parent, func() {}
-	}
-	ctx, cancel := context.WithCancelCause(parent)
-	go func() {
-		select {
-		case <-interrupt:
-			_ = clock.Sleep(ctx, withdrawalTimeout)
-			cancel(ErrInterrupted)
-		case <-ctx.Done():
-		}
-	}()
-	return ctx, func() { cancel(nil) }
 }

@@ -48,10 +48,10 @@ func (h *openHandle) needsAccessCheck(newer *model.Stat) bool {
 
 // checkAccess reports whether h may advance to newer, as far as permissions decide that. It can release the mutex.
 func (h *openHandle) checkAccess(ctx context.Context, newer *model.Stat) (isPermitted bool, err error) {
-	s, checked, location, stat := h.session, h.access, h.inode.Ref.Location, *newer
 	if !h.needsAccessCheck(newer) {
 		return true, nil
 	}
+	s, checked, location, stat := h.session, h.access, h.inode.Ref.Location, *newer
 	if s.accessCheck == nil || s.config.SharesOpens { // A shared handle has many openers.
 		return false, nil
 	}

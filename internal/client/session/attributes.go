@@ -57,8 +57,8 @@ func (s *Session) SetAttributes(caller Caller, request *protocol.SetAttributesRe
 	return stat, s.finishCall(caller, err)
 }
 
-// findTruncator returns a handle with an unsaved truncation that precedes request, if that changes permissions. Only the
-// truncations of the caller and its ancestors are known to. It can release the mutex.
+// findTruncator returns a handle with an unsaved truncation that precedes request, if that changes permissions. Only
+// the truncations of the caller and its ancestors are known to. It can release the mutex.
 func (s *Session) findTruncator(caller Caller, request *protocol.SetAttributesRequest) *openHandle {
 	file := s.inodes[request.File.Inode]
 	if file == nil || request.Mask&protocol.SetPermissions == 0 {

@@ -1,7 +1,9 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/remote"
 )
 
 func getCPUTime(t testing.TB) time.Duration {
@@ -44,5 +47,79 @@ func BenchmarkFileLifeBesideOpenFiles(b *testing.B) {
 			}
 			b.ReportMetric(float64((getCPUTime(b)-startTime).Microseconds())/float64(b.N), "cpu-µs/op")
 		})
+	}
+}
+
+// BenchmarkAction reports the host's CPU time and allocations for each action of the claims workload.
+func BenchmarkAction(b *testing.B) {
+	local, content := newFixture(b, startCluster(b)).addHost(), make([]byte, 4096)
+	finishSave := func(b *testing.B, opened *File) {
+		checkResult(b, opened.WriteAt(parent, content, 0))
+		checkResult(b, opened.Sync(parent))
+		checkResult(b, opened.Flush(parent, FlushOptions{}))
+		opened.Close()
+	}
+	open := func(b *testing.B, isWriter bool) *File {
+		location, intent := local.locate("doc"), &remote.OpenIntent{IsWriter: isWriter, NeedsBytes: true}
+		entry, err := local.LookupName(location, remote.LookupOptions{Open: intent})
+		checkResult(b, err)
+		ref := model.FileRef{Location: location, Inode: entry.Stat.Inode}
+		opened, err := local.OpenFile(parent, ref, OpenOptions{Write: isWriter, Entry: &entry})
+		checkResult(b, err)
+		return opened
+	}
+	createCount, names := 0, [2]string{"first", "second"}
+	local.saveFile("doc", string(content))
+	local.saveFile(names[0], "content")
+	for _, action := range []struct {
+		name string
+		run  func(*testing.B)
+	}{
+		{"stat", func(b *testing.B) {
+			_, err := local.LookupName(local.locate("doc"), remote.LookupOptions{})
+			checkResult(b, err)
+		}},
+		{"read", func(b *testing.B) {
+			opened := open(b, false)
+			_, err := opened.ReadAt(parent, content, 0)
+			checkResult(b, cmp.Or(err, opened.Flush(parent, FlushOptions{})))
+			opened.Close()
+		}},
+		{"edit", func(b *testing.B) {
+			opened := open(b, true)
+			checkResult(b, opened.SetLock(parent, makeFlock(Caller{LockOwner: 9}, model.LockExclusive), blocking))
+			_, err := opened.ReadAt(parent, content, 0)
+			checkResult(b, err)
+			finishSave(b, opened)
+		}},
+		{"create", func(b *testing.B) {
+			createCount++
+			options := OpenOptions{Write: true, Exclusive: true}
+			created, err := local.CreateFile(parent, local.locate(strconv.Itoa(createCount)), model.Attributes{}, options)
+			checkResult(b, err)
+			finishSave(b, created)
+		}},
+		{"rename", func(b *testing.B) {
+			rename := &protocol.RenameRequest{Source: local.locate(names[0]), Target: local.locate(names[1])}
+			_, err := local.RenameEntry(parent, rename)
+			checkResult(b, err)
+			names[0], names[1] = names[1], names[0]
+		}},
+	} {
+		b.Run(action.name, func(b *testing.B) {
+			b.ReportAllocs()
+			startTime := getCPUTime(b)
+			for b.Loop() {
+				action.run(b)
+			}
+			b.ReportMetric(float64((getCPUTime(b)-startTime).Microseconds())/float64(b.N), "cpu-µs/op")
+		})
+	}
+}
+
+// checkResult is require.NoError without its cost.
+func checkResult(b *testing.B, err error) {
+	if err != nil {
+		b.Fatal(err)
 	}
 }

@@ -101,9 +101,9 @@ func (s *Session) advanceReaders(ctx context.Context, caller Caller, locked *ope
 	for reader := range readers {
 		if reader.inode != locked.inode {
 			hasAdvances = true
-			advances.Go(func() {
-				s.mutex.Lock()
-				defer s.mutex.Unlock()
+			advances.Add(1)
+			s.runInBackground(func() {
+				defer advances.Done()
 				_ = reader.use(ctx, caller)
 			})
 		}

@@ -19,6 +19,8 @@ import (
 const (
 	// releaseDelay is how long another host usually needs to send an unlock after a last close.
 	releaseDelay = 10 * time.Millisecond
+	// withdrawalTimeout is how long an interrupted request waits for the gateways.
+	withdrawalTimeout = time.Second
 	// lockRetryInterval separates the attempts of a blocking request that a gateway cannot queue.
 	lockRetryInterval = 100 * time.Millisecond
 )
@@ -102,15 +104,21 @@ type lockCall struct {
 func (c *lockCall) runInterruptibly() error {
 	s, done := c.file.session, make(chan struct{})
 	var err error
-	go func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
+	s.runInBackground(func() {
 		err = c.run()
 		close(done)
-	}()
-	ctx, cancel := remote.WithInterrupt(context.Background(), c.options.Interrupt)
-	defer cancel()
-	_ = s.await(ctx, done)
+	})
+	s.runUnlocked(func() {
+		select {
+		case <-done:
+			return
+		case <-c.options.Interrupt:
+		}
+		select {
+		case <-done:
+		case <-time.After(withdrawalTimeout):
+		}
+	})
 	select {
 	case <-done:
 		return err

@@ -99,8 +99,11 @@ type Session struct {
 	exclusiveCreators set[*openHandle]
 	lostClaims        []lostClaim
 	jobs              map[jobKey][]*job
-	lookups           recentLookups
-	buffers           buffers
+	// idleWorkers has the channel of each goroutine that waits for a task of runInBackground.
+	idleWorkers []chan func()
+	isClosed    bool
+	lookups     recentLookups
+	buffers     buffers
 }
 
 type set[Element comparable] map[Element]struct{}
@@ -142,6 +145,10 @@ func (s *Session) Close() {
 	defer cancel()
 	s.mutex.Lock()
 	_ = s.awaitJobs(ctx, allJobs) // What remains ends with the lease.
+	for _, tasks := range s.idleWorkers {
+		close(tasks)
+	}
+	s.idleWorkers, s.isClosed = nil, true
 	s.mutex.Unlock()
 	s.remote.Close()
 }

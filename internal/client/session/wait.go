@@ -106,9 +106,7 @@ func (s *Session) startJob(keys []jobKey, attempt func(context.Context) error, f
 	for _, key := range keys {
 		s.jobs[key] = append(s.jobs[key], started)
 	}
-	go func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
+	s.runInBackground(func() {
 		sleep := func() error { return clock.Sleep(s.remote.Context(), remote.RetryDelay) }
 		err := attempt(s.remote.NewCallContext())
 		for remote.IsOutcomeUnknown(err) && s.callUnlocked(sleep) == nil {
@@ -121,7 +119,37 @@ func (s *Session) startJob(keys []jobKey, attempt func(context.Context) error, f
 			finish(err)
 		}
 		s.removeJob(started, keys)
-	}()
+	})
+}
+
+// maxIdleWorkerCount bounds the goroutines that wait for a task. A new one spends a tenth of a request's CPU time on
+// growing its stack.
+const maxIdleWorkerCount = 2
+
+// runInBackground calls task in another goroutine, under the mutex.
+func (s *Session) runInBackground(task func()) {
+	last := len(s.idleWorkers) - 1
+	if last < 0 {
+		go s.runWorker(task)
+		return
+	}
+	s.idleWorkers[last] <- task
+	s.idleWorkers = s.idleWorkers[:last]
+}
+
+// runWorker runs task, and later ones until enough others are idle or the Session closes.
+func (s *Session) runWorker(task func()) {
+	tasks := make(chan func(), 1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for task != nil {
+		task()
+		if len(s.idleWorkers) == maxIdleWorkerCount || s.isClosed {
+			return
+		}
+		s.idleWorkers = append(s.idleWorkers, tasks)
+		s.runUnlocked(func() { task = <-tasks })
+	}
 }
 
 func (s *Session) removeJob(finished *job, keys []jobKey) {

@@ -50,8 +50,8 @@ func (e *Entry) updatePendingPermissions(request *protocol.SetAttributesRequest)
 	request.Attributes.Mode &= e.Stat.Attributes.Mode
 }
 
-// settlePendingPermissions accompanies a new revision of e that keeps its first retainedSize bytes. It applies the pending
-// change if isRequester accepts that, and the revision lacks the truncated bytes. The caller stores e.
+// settlePendingPermissions accompanies a new revision of e that keeps its first retainedSize bytes. It applies the
+// pending change if isRequester accepts that, and the revision lacks the truncated bytes. The caller stores e.
 func (e *Entry) settlePendingPermissions(
 	txn *statemachine.Txn, retainedSize uint64, isRequester func(*PendingPermissions) bool,
 ) {
