@@ -100,6 +100,26 @@ require_equal(run_on_other_host("SELECT * FROM claims").stdout.split(), ["1", "2
 }
 
 // Java refuses a second lock of one virtual machine by st_ino, because the kernel would merge the two.
+func TestThreadDoesNotWaitForItsLockUnderAnotherInodeNumber(t *testing.T) {
+	useSharedCluster(t).runPython(`
+import signal
+signal.alarm(60)
+write_file(remote + "doc", b"first")
+older = os.open(local + "doc", os.O_RDONLY)
+write_file(remote + "doc", b"second")
+newer = os.open(local + "doc", os.O_RDWR)
+assert os.fstat(older).st_ino != os.fstat(newer).st_ino
+fcntl.lockf(older, fcntl.LOCK_SH)
+fcntl.lockf(newer, fcntl.LOCK_SH)
+try:
+    fcntl.lockf(newer, fcntl.LOCK_EX)
+    raise AssertionError("the lock was granted, expected EDEADLK")
+except OSError as error:
+    require_equal(error.errno, errno.EDEADLK)
+fcntl.lockf(older, fcntl.LOCK_UN)
+fcntl.lockf(newer, fcntl.LOCK_EX)`)
+}
+
 func TestJavaNeverHoldsOverlappingLocks(t *testing.T) {
 	f := useSharedCluster(t)
 	source := filepath.Join(t.TempDir(), "Locks.java")

@@ -42,8 +42,7 @@ func (h *openHandle) needsAccessCheck(newer *model.Stat) bool {
 	if newer.GetChangingImportRevision() <= checked.importRevision {
 		return false
 	}
-	return file.Ref.Location != checked.location || newer.Attributes.GetPermissions() != checked.permissions ||
-		newer.PermissionSource >= model.PermissionsUnknown
+	return file.Ref.Location != checked.location || newer.Attributes.GetPermissions() != checked.permissions
 }
 
 // checkAccess reports whether h may advance to newer, as far as permissions decide that. It can release the mutex.
@@ -51,21 +50,28 @@ func (h *openHandle) checkAccess(ctx context.Context, newer *model.Stat) (isPerm
 	if !h.needsAccessCheck(newer) {
 		return true, nil
 	}
-	s, checked, location, stat := h.session, h.access, h.inode.Ref.Location, *newer
+	s, checked, location, inode := h.session, h.access, h.inode.Ref.Location, newer.Inode
 	if s.accessCheck == nil || s.config.SharesOpens { // A shared handle has many openers.
 		return false, nil
 	}
+	// Only a lookup reads the permissions of an object that was imported from a listing or an event.
+	var entry remote.Entry
 	s.runUnlocked(func() {
-		isPermitted = s.accessCheck(checked.opener, &stat, checked.access)
+		entry, err = s.remote.LookupName(ctx, location, remote.LookupOptions{})
+		if err != nil || entry.Snapshot.Stat.Inode != inode {
+			return
+		}
+		isPermitted = s.accessCheck(checked.opener, &entry.Snapshot.Stat, checked.access)
 		if isPermitted && location != checked.location {
 			isPermitted, err = s.checkPathAccess(ctx, checked.opener, location.Directory)
 		}
 	})
-	if isPermitted && stat.PermissionSource < model.PermissionsUnknown {
+	if isPermitted {
+		stat := &entry.Snapshot.Stat
 		h.access.location, h.access.permissions = location, stat.Attributes.GetPermissions()
 		h.access.importRevision = stat.ImportRevision
 	}
-	return isPermitted, err
+	return isPermitted, remote.IgnoreGone(err)
 }
 
 // checkPathAccess reports whether opener may search directory and its ancestors below the root. It runs without the

@@ -25,6 +25,10 @@ const (
 	lockRetryInterval = 100 * time.Millisecond
 )
 
+// ErrDeadlock refuses a blocking request that could only be granted after an unlock by its own task.
+var ErrDeadlock = status.Errorf(status.WouldBlock,
+	"the thread holds a conflicting lock through a descriptor with another inode number")
+
 // LockOptions describes a lock request.
 type LockOptions struct {
 	// Interrupt makes the request wait until it is granted or the channel is closed, which gives remote.ErrInterrupted.
@@ -206,6 +210,9 @@ func (c *lockCall) obtainGrant(ctx context.Context) (*protocol.FileReply, error)
 	s, h, isBlocking := c.file.session, c.file.handle, c.options.Interrupt != nil
 	// The queue can be waiting for another lock of the caller. A request that does not block passes it.
 	isNested := isBlocking && c.isNested()
+	if isNested && c.waitsForItself() {
+		return nil, ErrDeadlock
+	}
 	startTime := clock.Now()
 	for attemptCount := 1; ; attemptCount++ {
 		c.request = c.holder.newRequest(c.lock)
@@ -357,6 +364,19 @@ func (c *lockCall) isNested() bool {
 	return len(outer) > 0 && slices.ContainsFunc(c.file.session.listLineage(c.caller.Actor), func(id ActorID) bool {
 		return slices.Contains(outer, id)
 	})
+}
+
+// waitsForItself reports whether the request conflicts with a byte-range lock that its task has taken under another
+// inode number. Those have different owners, because a program that tracks its locks by that number sees two files.
+func (c *lockCall) waitsForItself() bool {
+	number := c.file.handle.newClaim(0).InodeNumber
+	isConflict := func(part model.Range[heldLock]) bool {
+		return part.Value.grant.task == c.caller.Task && max(part.Value.mode, c.lock.Mode) == model.LockExclusive
+	}
+	return !c.lock.Flock && c.holder.inode.findHolder(func(other *holder) bool {
+		return other != c.holder && !other.isFlock && !other.isClosed && other.claim.InodeNumber != number &&
+			slices.ContainsFunc(other.ranges.ListOverlaps(c.lock.Start, c.lock.End), isConflict)
+	}) != nil
 }
 
 // continueDowngrade follows the timeout of a downgrade whose changes are saved. A program keeps using the exclusive

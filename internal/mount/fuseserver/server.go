@@ -168,6 +168,8 @@ func (s *server) convertError(err error) fuse.Status {
 		return fuse.EINTR
 	case errors.Is(err, session.ErrNeverSaved):
 		return fuse.EBUSY
+	case errors.Is(err, session.ErrDeadlock):
+		return fuse.Status(syscall.EDEADLK)
 	case errors.Is(err, errAccessDenied):
 		return fuse.EACCES
 	case errors.Is(err, errNeedsOtherNode):
