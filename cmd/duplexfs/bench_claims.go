@@ -50,6 +50,8 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 	flags.IntVar(&config.DocumentSetCount, "document-sets", 1, "divide the documents and the load into this many sets, each with its own popularity ranking")
 	flags.BoolVar(&config.HasUniformKeys, "uniform-keys", false, "draw documents uniformly instead of by Zipf")
 	flags.BoolVar(&config.HasHostAffinity, "host-affinity", false, "keep each host in one claim for about 30 actions")
+	// Pinning saves about a tenth of the CPU time of mounts and generator. It is off because a pinned mount waits while
+	// other cores are idle, so use it on a saturated machine. See journal/decisions/generator-cpu.md.
 	flags.BoolVar(&config.PinsHosts, "pin-hosts", false, "run each mount, and the calls of its host, on one core")
 	flags.BoolVar(&config.Sparse, "sparse", false, "prepare only the documents that the schedule uses; implied without enough --seed-objects")
 	flags.BoolVar(&config.SkipPreparation, "skip-preparation", false, "do not list the directories first, because an earlier run has")

@@ -20,7 +20,7 @@ const (
 )
 
 // StartForBlockingCallers suits a process that allocates little, and whose goroutines are nearly always in system
-// calls. Until stop is called the kernel schedules them, and the runtime rarely wakes a thread to take over a processor.
+// calls. Until stop is called, the runtime rarely wakes a thread to take over a processor.
 func StartForBlockingCallers() (stop func()) {
 	const initialSlack, minPercent = 0, 100 // For 0 the kernel restores the thread's initial value.
 	g := &Governor{liveHeap: []metrics.Sample{{Name: "/gc/heap/live:bytes"}}}

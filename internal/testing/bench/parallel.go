@@ -48,13 +48,19 @@ func RunParallel(ctx context.Context, description string, workerCount, count int
 // after deadline and fails. The poll interval is a tenth of the time waited, which bounds the
 // error of a measured delay.
 func WaitUntil(ctx context.Context, deadline time.Time, check func() error) error {
+	return PollUntil(deadline, func(interval time.Duration) error { return clock.Sleep(ctx, interval) }, check)
+}
+
+// PollUntil is WaitUntil with the caller's sleep function. An error of sleep ends the wait.
+func PollUntil(deadline time.Time, sleep func(time.Duration) error, check func() error) error {
 	for start := time.Now(); ; {
 		isLastAttempt := time.Now().After(deadline)
 		err := check()
 		if err == nil || isLastAttempt {
 			return err
 		}
-		if sleepErr := clock.Sleep(ctx, min(max(time.Since(start)/10, minPollInterval), time.Second)); sleepErr != nil {
+		sleepErr := sleep(min(max(time.Since(start)/10, minPollInterval), time.Second))
+		if sleepErr != nil {
 			return errors.Join(sleepErr, err)
 		}
 	}

@@ -41,6 +41,12 @@ func (g *generator) withExecution(ctx context.Context, next action, use func(*ex
 	return use(e)
 }
 
+func (e *execution) selectLoadClient() {
+	if len(e.loadClients) > 0 {
+		e.loadClient = e.loadClients[e.random%uint64(len(e.loadClients))]
+	}
+}
+
 func (e *execution) performAction() error {
 	switch e.kind {
 	case statAction:

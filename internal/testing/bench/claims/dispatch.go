@@ -125,7 +125,7 @@ func (d *dispatcher) runWorker(ctx context.Context) {
 	}
 	for {
 		next, exists := d.claimAction()
-		if !exists || !d.sleepUntil(ctx, next.offset) {
+		if !exists || d.sleepUntil(ctx, next.offset) != nil {
 			return
 		}
 		// Two at a time keep up with the schedule even if every action blocks.
@@ -159,14 +159,14 @@ func (d *dispatcher) claimAction() (next action, exists bool) {
 	}
 }
 
-// sleepUntil returns false if ctx ends first. For actions that block in system calls it blocks the thread too, so that
-// the kernel's timer wakes the thread that makes them.
-func (g *generator) sleepUntil(ctx context.Context, offset time.Duration) bool {
+// sleepUntil fails within a second of the end of ctx. For actions that block in system calls it blocks the thread too,
+// so that the kernel's timer wakes the thread that makes them.
+func (g *generator) sleepUntil(ctx context.Context, offset time.Duration) error {
 	for ctx.Err() == nil {
 		delay := min(offset-g.getElapsed(), time.Second)
 		switch {
 		case delay <= 0:
-			return true
+			return nil
 		case g.config.InProcessHostCount > 0:
 			time.Sleep(delay)
 		default:
@@ -174,5 +174,5 @@ func (g *generator) sleepUntil(ctx context.Context, offset time.Duration) bool {
 			_ = unix.Nanosleep(&interval, nil) // After EINTR the loop continues.
 		}
 	}
-	return false
+	return ctx.Err()
 }

@@ -51,7 +51,8 @@ func TestBlockedActionsDelayNoOtherKindAndNoneIsLost(t *testing.T) {
 		var load sync.WaitGroup
 		load.Go(func() { g.dispatchActions(t.Context(), cores) })
 		require.Eventually(t, func() bool {
-			return host.statCount.Load() == expectedCounts[statAction] && host.createCount.Load() >= maxRunningFileActions
+			return host.statCount.Load() == expectedCounts[statAction] &&
+				host.createCount.Load() >= maxRunningFileActions
 		}, time.Minute, time.Millisecond)
 		require.EqualValues(t, maxRunningFileActions, host.createCount.Load())
 		close(host.isReleased)

@@ -31,7 +31,7 @@ type generator struct {
 	config  Config
 	keys    keyspace
 	clients []bench.Objects // One for each endpoint.
-	// loadClients is empty, or has a client of each endpoint for the scheduled PUTs and GETs.
+	// loadClients is empty, or has a client of each endpoint for the PUTs and GETs during the load.
 	loadClients []*bench.BlockingObjects
 	hosts       []bench.Host
 	// directories holds the intake directory and then the listed claims.
@@ -247,9 +247,7 @@ func (e *execution) measureAction() error {
 		}
 		return fmt.Errorf("overloaded: %s did not start within %v of its schedule", actionDefinitions[e.kind].name, maxQueueDelay)
 	}
-	if len(e.loadClients) > 0 {
-		e.loadClient = e.loadClients[e.random%uint64(len(e.loadClients))]
-	}
+	e.selectLoadClient()
 	err := e.performAction()
 	if err == nil {
 		e.results.recordAction(e.kind, e.offset, e.getElapsed()-e.offset)

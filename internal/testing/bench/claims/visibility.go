@@ -25,7 +25,13 @@ func (e *execution) sampleVisibility(side side, check func(probe *execution) err
 	}
 	g.probes.Go(func() {
 		timeout := cmp.Or(g.config.SampleTimeout, g.config.ConvergenceTimeout)
-		err := bench.WaitUntil(ctx, time.Now().Add(timeout), func() error { return g.withExecution(ctx, probe, check) })
+		sleep := func(interval time.Duration) error { return g.sleepUntil(ctx, g.getElapsed()+interval) }
+		err := bench.PollUntil(time.Now().Add(timeout), sleep, func() error {
+			return g.withExecution(ctx, probe, func(e *execution) error {
+				e.selectLoadClient()
+				return check(e)
+			})
+		})
 		delay := g.getElapsed() - probe.offset
 		g.results.recordVisibility(side, probe.offset, delay)
 		if delay > bench.ConvergenceLimit {
