@@ -266,19 +266,6 @@ func TestSkippedVersionWithoutAnEventKeepsItsPermissions(t *testing.T) {
 	f.requirePermissions(map[string]string{"doc": "1001:1001 600"})
 }
 
-func TestTrustedEventKeepsThePermissionsOfASkippedVersion(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startMinimalCluster(t, "--trust-events")
-	f.hosts[0].runScript("mkdir -m 755 in")
-	f.runTool("sync", f.directory)
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
-	f.putObjectWithUserMetadata("in/doc", "first", privateFileMetadata)
-	f.setStoreFaults(control.Faults{})
-	f.putObject("in/doc", "second")
-	f.waitForOutput(f.hosts[0], "cat in/doc", "second")
-	f.requirePermissions(map[string]string{"in/doc": "1001:1001 600"})
-}
-
 func TestScanListsNoHistoryThatItsPageHas(t *testing.T) {
 	const keyCount = 200
 	f := startMinimalCluster(t, "--queue-url=", "--scan-rate=1")

@@ -33,7 +33,7 @@ func TestRootListsWhenItsMarkerHasManyVersions(t *testing.T) {
 
 func TestEventBridgeKeyWithPlusCreatesOneName(t *testing.T) {
 	f := startMinimalCluster(t)
-	postEvent := f.startWebhook("--trust-events")
+	postEvent := f.startWebhook("--eager-import-rate=0")
 	f.hosts[0].runScript("ls")
 	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
 	versionID := f.putObject("a+b.pdf", "body")

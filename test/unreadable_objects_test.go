@@ -46,23 +46,26 @@ func TestBrieflyUnreadableObjectsGetTheirAttributes(t *testing.T) {
 }
 
 func TestFailingKeyIsListedAndReported(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--trust-events"}, longLease...)})
-	f.hosts[0].runScript("ls")
-	// A trusted event, like the first listing of a directory, leaves the HEAD to readdir.
-	f.applyToGateways(control.Rule{Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "failing"})
+	f := startClusterWithUnlistedDirectory(t)
+	// The first listing of a directory leaves the HEAD to readdir.
+	f.applyToGateways(control.Rule{
+		Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "in/failing",
+	})
 	for _, name := range []string{"a", "failing", "z"} {
-		f.putObject(name, name)
+		f.putObject("in/"+name, name)
 	}
-	f.waitForOutput(f.hosts[0], "ls", "a\nfailing\nz")
-	f.hosts[0].requireContent("z", "z")
+	f.waitForQueuedEvents(0)
+	f.hosts = []*process{f.startProcess(0)}
+	require.Equal(t, "a\nfailing\nz", f.hosts[0].runScript("ls in"))
+	f.hosts[0].requireContent("in/z", "z")
 	f.waitUntil(func() error {
 		// The command fails while the cluster is degraded.
 		output, _ := exec.CommandContext(t.Context(), f.cluster.Config.Binary, "status", "--json", "--cluster", f.cluster.InfoPath()).CombinedOutput()
-		if !strings.Contains(string(output), f.bucket.Prefix+"failing") {
+		if !strings.Contains(string(output), f.bucket.Prefix+"in/failing") {
 			return fmt.Errorf("the status names no stuck key: %s", output)
 		}
 		return nil
 	})
 	f.setStoreFaults(control.Faults{})
-	f.waitForTree(tree{"a": "a", "failing": "failing", "z": "z"})
+	f.waitForOutput(f.hosts[0], "cat in/* 2>&1 || true", "afailingz")
 }

@@ -52,7 +52,7 @@ func (f *fixture) formatEvent(eventName, key string) string {
 
 func TestMinIOEventOfATaggedOldVersionRestoresNoFile(t *testing.T) {
 	f := startMinimalCluster(t)
-	postEvent := f.startWebhook("--trust-events", "--scan-rate=1")
+	postEvent := f.startWebhook("--eager-import-rate=0", "--scan-rate=1")
 	// Without events the gateway has no record of the keys, as if they preceded the cluster.
 	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
 	var events []string

@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -115,6 +116,7 @@ func (s *Server) selectExposedEntries(order *permissionOrder, page *bucketsync.E
 			entry.Sync.Host = ""
 		}
 		permissions, isUnstored := entry.Stat.Attributes.GetPermissions(), defaults.NeedsProtection(&entry)
+		isUnstored = isUnstored || engine.IsUnverified(&entry) && permissions.IsExposedBy(defaults.File)
 		if entry.Stat.Kind == model.KindDirectory {
 			child := permissionOrder{Directory: entry.Stat.Inode, Location: entry.Location, Inherited: order.Inherited, NeedsMarker: isUnstored, Permissions: &permissions}
 			if isUnstored {

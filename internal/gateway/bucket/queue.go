@@ -30,7 +30,7 @@ const (
 	maxReceiverCount  = 256
 	// maxHandlerCount bounds the batches in progress. The bound falls to minHandlerCount while their imports time out.
 	minHandlerCount = 8
-	maxHandlerCount = 512
+	maxHandlerCount = 1024
 	// longPollTime also bounds how long a poll on a dead connection hides new events.
 	longPollTime = 5 * time.Second
 	// visibilityTimeout is the delay before the messages of a crashed gateway are delivered again.

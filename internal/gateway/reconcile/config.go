@@ -22,11 +22,9 @@ type Config struct {
 	Defaults    engine.Defaults
 	ExportDelay time.Duration
 	ScanRate    int
-	// TrustsEvents saves the HEAD of each new key. It is off because the first stat of such a key then
-	// waits for that HEAD. Turn it on if mounts never use most
-	// new keys. See journal/head-or-trust-events.md.
-	TrustsEvents bool
-	RaceWindow   engine.RaceWindow
+	// EagerImportRate is the number of events per second that are imported at once, each with its own requests.
+	EagerImportRate int
+	RaceWindow      engine.RaceWindow
 
 	PermissionCheckInterval time.Duration
 }
@@ -39,6 +37,7 @@ func NewConfig() Config {
 		ExportDelay: 250 * time.Millisecond,
 		ScanRate:    5000,
 
+		EagerImportRate:         20,
 		PermissionCheckInterval: 6 * time.Hour,
 	}
 }
@@ -55,7 +54,10 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 	flags.DurationVar(&config.RaceWindow.Fixed, "race-window", config.RaceWindow.Fixed,
 		"time within which a save that a PUT replaces, or a PUT that a program replaces unread, is retained")
 	flags.DurationVar(&config.RaceWindow.PerMiB, "race-window-per-mib", config.RaceWindow.PerMiB, "addition to --race-window for each MiB of the PUT")
-	flags.BoolVar(&config.TrustsEvents, "trust-events", false, "import a new key from its event, and delay the HEAD until its first use; set it alike on all gateways")
+	flags.IntVar(&config.EagerImportRate, "eager-import-rate", config.EagerImportRate,
+		"events per second that this gateway imports at once; further new keys get their attributes on first use")
+	flags.Bool("trust-events", false, "")
+	_ = flags.MarkDeprecated("trust-events", "it has no effect; see --eager-import-rate") // The flag exists.
 	flags.DurationVar(&config.PermissionCheckInterval, "permission-check-interval", config.PermissionCheckInterval, "time between searches for private files whose objects lack their permissions; keep it below the lifetime of noncurrent versions")
 	flags.IntVar(&config.ScanRate, "scan-rate", config.ScanRate, "versions per second that this gateway lists to repair lost events; each request counts as at least 100")
 }
@@ -63,6 +65,8 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 // Validate checks the ranges of the settings.
 func (c *Config) Validate() error {
 	switch {
+	case c.EagerImportRate < 0:
+		return fmt.Errorf("--eager-import-rate is %d; it must not be negative", c.EagerImportRate)
 	case c.ExportDelay < 0 || c.ExportDelay > maxExportDelay:
 		return fmt.Errorf("--export-delay is %v; it must be between 0 and %v", c.ExportDelay, maxExportDelay)
 	case c.RaceWindow.Fixed < 0 || c.RaceWindow.PerMiB < 0 || c.RaceWindow.PerMiB > maxRaceWindowPerMiB:

@@ -157,9 +157,13 @@ func (s *Service) startHints(request *HintRequest) (wait func() []HintResult, er
 			keys[index] = key
 		}
 	}
-	call, deadline := t.scheduler.startHints(keys, request.IsInteractive), time.Now().Add(hintTimeout)
+	var call *hintCall
+	deadline := time.Now().Add(hintTimeout)
 	if request.IsInteractive {
+		call = t.scheduler.startHints(keys, true)
 		t.transitions.EndPacing() // the batch can hold the previous worker of a key
+	} else {
+		call = t.startEvents(keys)
 	}
 	return func() []HintResult {
 		if results := t.scheduler.awaitHints(call, time.Until(deadline)); t.leader.Context().Err() == nil {

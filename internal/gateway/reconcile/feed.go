@@ -27,8 +27,6 @@ const (
 	// eventTimeout covers a failover. Two are below the visibility timeout of a slow queue.
 	eventTimeout      = 3 * time.Second
 	hintRetryInterval = 100 * time.Millisecond
-	// maxTrustedEventAge ensures that the tombstone of any later delete still exists.
-	maxTrustedEventAge = generationInterval / 2
 	// maxCauseBytes bounds the text of a failure, which can quote a response of the store.
 	maxCauseBytes = 2048
 
@@ -63,11 +61,11 @@ func (s *Service) sendHints(ctx context.Context, request *HintRequest) ([]HintRe
 	return reply.Results, nil
 }
 
-func (s *Service) makeHints(event *bucket.Event) engine.Hints {
+func makeHints(event *bucket.Event) engine.Hints {
 	switch {
 	case event.Version != "" && event.Kind == bucket.EventCreated:
 		hints := engine.Hints{Created: []model.VersionID{event.Version}}
-		if s.config.TrustsEvents && event.ETag != "" && s.bucket.GetTime().Sub(event.Time) < maxTrustedEventAge {
+		if event.ETag != "" && !event.Time.IsZero() && !event.IsAmbiguous {
 			hints.Trusted = &engine.Announcement{ETag: event.ETag, Size: event.Size, WriteTime: event.Time.UnixNano()}
 		}
 		return hints
@@ -84,7 +82,7 @@ func (s *Service) handleEvents(ctx context.Context, events []bucket.Event) []err
 	checks.SetLimit(ambiguityCheckConcurrency)
 	for index := range events {
 		if event := &events[index]; !engine.IsReserved(event.Key) {
-			keys = append(keys, engine.KeyHints{Key: event.Key, Hints: s.makeHints(event)})
+			keys = append(keys, engine.KeyHints{Key: event.Key, Hints: makeHints(event)})
 			if key := &keys[len(keys)-1]; event.IsAmbiguous && len(key.Hints.Created) > 0 {
 				checks.Go(func() error { return s.verifyHints(ctx, key) })
 			}
@@ -103,7 +101,7 @@ func (s *Service) handleEvents(ctx context.Context, events []bucket.Event) []err
 }
 
 // verifyHints clears the hints of key unless the bucket has the version that they announce, because they
-// can create a name with no further request. If the bucket does not answer, they become a forced check.
+// can create a directory with no further request. If the bucket does not answer, they become a forced check.
 func (s *Service) verifyHints(ctx context.Context, key *engine.KeyHints) error {
 	_, err := s.bucket.Head(ctx, key.Key, key.Hints.Created[0])
 	if status.Is(err, status.NotFound) {

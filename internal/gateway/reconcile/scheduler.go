@@ -156,11 +156,33 @@ var (
 	errTooManyTasks  = status.Errorf(status.Overloaded, "the shard has too many keys in progress")
 )
 
-func (s *scheduler) startHints(keys []engine.KeyHints, isInteractive bool) *hintCall {
+// awaitedHints are the hints of one key of a hintCall.
+type awaitedHints struct {
+	engine.KeyHints
+	waiter hintWaiter
+}
+
+func newHintCall(keys []engine.KeyHints) (*hintCall, []awaitedHints) {
 	call := &hintCall{results: make([]HintResult, len(keys)), remainingCount: len(keys), done: make(chan struct{})}
-	s.mutex.Lock()
+	awaited := make([]awaitedHints, len(keys))
 	for index, key := range keys {
-		waiter := hintWaiter{call, index}
+		call.results[index], awaited[index] = resultInProgress, awaitedHints{key, hintWaiter{call, index}}
+	}
+	return call, awaited
+}
+
+func (s *scheduler) startHints(keys []engine.KeyHints, isInteractive bool) *hintCall {
+	call, awaited := newHintCall(keys)
+	s.queueHints(awaited, isInteractive)
+	return call
+}
+
+// queueHints reports success at once for empty hints.
+func (s *scheduler) queueHints(keys []awaitedHints, isInteractive bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, key := range keys {
+		waiter := key.waiter
 		if key.Hints.IsEmpty() {
 			waiter.setResult(nil)
 			continue
@@ -169,15 +191,12 @@ func (s *scheduler) startHints(keys []engine.KeyHints, isInteractive bool) *hint
 			waiter.setResult(errTooManyTasks)
 			continue
 		}
-		call.results[index] = resultInProgress
 		t := s.getOrAddTask(key.Key)
 		t.hints.Merge(key.Hints)
 		t.hintTime = cmp.Or(t.hintTime, clock.Now())
 		t.waiters, t.isInteractive = append(t.waiters, waiter), t.isInteractive || isInteractive
 		s.dispatchTask(t)
 	}
-	s.mutex.Unlock()
-	return call
 }
 
 // awaitHints returns the result for each key of call, after at most timeout. The work continues afterwards.

@@ -68,6 +68,7 @@ type Service struct {
 	fullNameChecks workqueue.Coalescer[model.Location]
 	listings       workqueue.ResultCoalescer[model.InodeID, bool]
 	refreshes      workqueue.Coalescer[model.InodeID]
+	readAheads     workqueue.Coalescer[model.InodeID]
 	pageFills      workqueue.Coalescer[bucketsync.SummaryQuery]
 	usedNames      usedNames
 	overdueNames   usedNames
@@ -77,6 +78,10 @@ type Service struct {
 	// auditedVersions holds the hashes of the noncurrent versions that a scan has had audited.
 	auditedVersions *otter.Cache[uint64, struct{}]
 	ownVersions     ownVersions
+
+	eagerImportLimiter *rate.Limiter
+	// readPositions holds the name that a host has last had verified in a directory.
+	readPositions *otter.Cache[model.InodeID, string]
 
 	changedDirectories *changedDirectories
 	// termCount counts the running terms. lastTermStart is the clock.Now at which the last one began.
@@ -98,9 +103,9 @@ func New(config Config, dependencies Dependencies) *Service {
 		config: config, node: node, bucket: dependencies.Bucket,
 		engine: &engine.Engine{
 			Caller: node, Pointers: dependencies.Bucket, Resolver: dependencies.Resolver, OrderWrites: dependencies.OrderWrites,
-			Clock: bootClock{}, Defaults: config.Defaults, GenerateNonce: rand.Uint64, TrustsEvents: config.TrustsEvents, RaceWindow: config.RaceWindow,
+			Clock: bootClock{}, Defaults: config.Defaults, GenerateNonce: rand.Uint64, RaceWindow: config.RaceWindow,
 			LookupName:      dependencies.Resolver.LookupName,
-			CoveredPrefixes: otter.Must(&otter.Options[string, bool]{MaximumSize: 100_000}),
+			CoveredPrefixes: otter.Must(&otter.Options[string, struct{}]{MaximumSize: 100_000}),
 		},
 		workers:         newWorkers(),
 		health:          health.NewMonitor(node, dependencies.Bucket),
@@ -109,6 +114,10 @@ func New(config Config, dependencies Dependencies) *Service {
 		idleScanLimiter: rate.NewLimiter(idleScanRate, 1),
 		auditedVersions: otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000}),
 	}
+	eagerRate := float64(config.EagerImportRate)
+	s.eagerImportLimiter = rate.NewLimiter(rate.Limit(eagerRate), int(eagerRate*eagerImportBurst.Seconds()))
+	s.readPositions = otter.Must(&otter.Options[model.InodeID, string]{MaximumSize: maxReadPositionCount})
+	s.engine.IsNameInUse = s.usedNames.hasName
 	s.store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, newUploadMonitor(s))
 	s.engine.Store, s.peerCopies = s.store, peercopy.New(node.ID(), node.Router(), node.Mux(), dependencies.Content.Upload)
 	s.engine.ImportKeys, s.engine.Permissions = s.importKeys, dependencies.Bucket

@@ -29,6 +29,11 @@ func (s *Service) checkAllKeysOfName(ctx context.Context, location model.Locatio
 	if err == nil {
 		err = s.engine.CheckName(ctx, location)
 	}
+	if engine.IsUnverified(entry) && err == nil {
+		s.readAhead(ctx, location)
+	} else if engine.IsUnverified(entry) { // The background import reports a key that keeps failing.
+		s.engine.QueueImport(engine.KeyHints{Key: entry.Sync.Source.Key, Hints: engine.Hints{IsForced: true}})
+	}
 	if err != nil || entry == nil || entry.NeedsMetadata || location.Directory == model.RootParent { // The first check of a name covers both kinds.
 		return err
 	}
@@ -158,7 +163,7 @@ func (s *Service) findInode(ctx context.Context, file model.FileRef) (*bucketsyn
 		if err != nil || entry != nil && entry.Stat.Inode == file.Inode {
 			return entry, err
 		}
-		result, err := namespace.FindFile(ctx, s.node, &namespace.FileQuery{File: file})
+		result, err := namespace.FindFile(ctx, s.node, &namespace.FileQuery{Origin: namespace.Origin{NamesChecked: true}, File: file})
 		if status.Is(err, status.NotFound) {
 			return nil, nil
 		}

@@ -63,13 +63,14 @@ func (t trigger) wait(ctx context.Context) error {
 
 // term is the work of one shard during one term of leadership.
 type term struct {
-	service     *Service
-	leader      *shard.Leader
-	engine      engine.Engine
-	scheduler   *scheduler
-	imports     importJobs
-	transitions *workqueue.Batcher[keytable.Transition, bool]
-	scanPacer   scanPacer
+	service        *Service
+	leader         *shard.Leader
+	engine         engine.Engine
+	scheduler      *scheduler
+	imports        importJobs
+	transitions    *workqueue.Batcher[keytable.Transition, bool]
+	scanPacer      scanPacer
+	deferredEvents *deferredEvents
 	// hasLoadedMarks is set once the scheduler has every mark of ClassOrdinary from earlier terms.
 	hasLoadedMarks atomic.Bool
 
@@ -93,6 +94,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	transitions, lateOutcomes := newTransitionBatcher(ctx, leader, leader.Shard), newTransitionBatcher(exportContext, s.node, leader.Shard)
 	t.engine.Caller, t.transitions = leader, transitions
 	t.engine.Term, t.engine.TermStart = leader.Term, clock.Now()
+	t.engine.SkippedDeletes, t.deferredEvents = engine.NewSkippedDeletes(s.bucket.GetTime()), t.newDeferredEvents()
 	t.engine.ApplyTransition = func(_ context.Context, transition keytable.Transition) (bool, error) {
 		var interval time.Duration
 		if t.scheduler.canPace(transition.Key) {

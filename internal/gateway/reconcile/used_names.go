@@ -98,6 +98,13 @@ func (n *usedNames) addName(location model.Location) bool {
 	return isQueued
 }
 
+func (n *usedNames) hasName(location model.Location) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	_, isQueued := n.members[location]
+	return isQueued
+}
+
 func (n *usedNames) addDueName(location model.Location, dueTime time.Duration) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

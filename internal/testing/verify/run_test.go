@@ -72,11 +72,13 @@ func TestPromisesHoldWhenFaultsOutlastMountTimeout(t *testing.T) {
 
 func TestSeedSelectsOnlySettingsThatAreNotGiven(t *testing.T) {
 	config := Config{Seed: 33, HasVariants: true}
-	require.Equal(t, "--gateways=3 --idle-time=5m0s --mount-arg=--timeout=3s", config.applyVariant())
+	require.Equal(t, "--gateways=3 --idle-time=5m0s --gateway-arg=--eager-import-rate=0 --mount-arg=--timeout=3s",
+		config.applyVariant())
 	config = Config{Seed: 33, HasVariants: true, RequireNoErrors: true, IdleTime: time.Second, Cluster: devcluster.Config{Gateways: 4}}
-	require.Equal(t, "--gateways=4 --idle-time=1s", config.applyVariant())
+	config.Cluster.GatewayArgs = []string{"--scan-rate=1"}
+	require.Equal(t, "--gateways=4 --idle-time=1s --gateway-arg=--scan-rate=1", config.applyVariant())
 	config = Config{Seed: 33, HasVariants: true, RequireNoErrors: true, IsIdleTimeSet: true}
-	require.Equal(t, "--gateways=3 --idle-time=0s", config.applyVariant())
+	require.Equal(t, "--gateways=3 --idle-time=0s --gateway-arg=--eager-import-rate=0", config.applyVariant())
 }
 
 func TestPromisesHoldOnExistingCluster(t *testing.T) {

@@ -16,12 +16,15 @@ var (
 	variantGatewayCounts = []int{5, 3, 3, 7, 3, 5, 3, 9}
 	// The default timeout of a mount outlasts every fault, so only a shorter one makes calls fail.
 	variantMountArgs = [][]string{{"--timeout=3s"}, nil, nil}
+	// The workloads are too slow to exceed the default rate for long.
+	variantGatewayArgs = [][]string{nil, noEagerImports, nil, noEagerImports, noEagerImports}
+	noEagerImports     = []string{"--eager-import-rate=0"}
 	// A gateway forgets a rename and an unused chunk within 5 minutes.
 	variantIdleTimes = [11]time.Duration{5 * time.Minute}
 )
 
-// applyVariant sets the gateway count, the mount timeout and the idle time from the seed, unless
-// they are set. It returns the equivalent flags.
+// applyVariant sets the gateway count, the eager import rate, the mount timeout and the idle time from the seed,
+// unless they are set. It returns the equivalent flags.
 func (c *Config) applyVariant() string {
 	if !c.HasVariants || c.Existing != nil {
 		return ""
@@ -33,7 +36,12 @@ func (c *Config) applyVariant() string {
 	if len(c.Cluster.MountArgs) == 0 && !c.RequireNoErrors {
 		c.Cluster.MountArgs = selectBySeed(c.Seed, variantMountArgs)
 	}
-	return strings.Join(append([]string{fmt.Sprintf("--gateways=%d --idle-time=%s", c.Cluster.Gateways, c.IdleTime)}, c.Cluster.MountArgs...), " --mount-arg=")
+	if len(c.Cluster.GatewayArgs) == 0 && c.Cluster.Binary == "" { // Another version can lack the flag.
+		c.Cluster.GatewayArgs = selectBySeed(c.Seed, variantGatewayArgs)
+	}
+	flags := fmt.Sprintf("--gateways=%d --idle-time=%s", c.Cluster.Gateways, c.IdleTime)
+	flags = strings.Join(append([]string{flags}, c.Cluster.GatewayArgs...), " --gateway-arg=")
+	return strings.Join(append([]string{flags}, c.Cluster.MountArgs...), " --mount-arg=")
 }
 
 // getMountTimeout returns 0 for an existing cluster.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -157,13 +158,22 @@ func (d Defaults) makeMetadata(entry *bucketsync.EntrySummary, object *bucket.Ob
 // setMetadata completes entries, which are in one directory. objects has an element for each of them.
 func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySummary, objects []*bucket.Object) error {
 	directory := entries[0].Location.Directory
-	defaults, isFinal, err := e.findFinalDefaults(ctx, directory)
+	var defaults Defaults
+	var isFinal bool
+	var err error
+	if slices.ContainsFunc(entries, func(entry bucketsync.EntrySummary) bool { return !IsUnverified(&entry) }) {
+		defaults, isFinal, err = e.findFinalDefaults(ctx, directory)
+	}
 	if err != nil {
 		return err
 	}
 	batch := &bucketsync.MetadataBatch{Entries: make([]namespace.Metadata, len(entries))}
-	err = e.runConcurrently(ctx, len(entries), metadataConcurrency, func(ctx context.Context, index int) error {
+	err = e.runConcurrently(ctx, len(entries), metadataConcurrency, func(ctx context.Context, index int) (err error) {
 		metadata := &batch.Entries[index]
+		if IsUnverified(&entries[index]) {
+			*metadata, err = e.describeUnverified(ctx, &entries[index], objects[index])
+			return err
+		}
 		*metadata = defaults.makeMetadata(&entries[index], objects[index])
 		needsDefaults := metadata.Missing&protocol.SetPermissions != 0 && !entries[index].Sync.KeepsPermissions
 		metadata.IsUnreadable = objects[index] != nil && objects[index].Refusal != nil || needsDefaults && !isFinal
@@ -174,7 +184,7 @@ func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySumm
 		if isPlainMarker := needsDefaults && isMarker(objects[index]); !isPlainMarker && !entries[index].Sync.HasUnreadPredecessor {
 			return nil
 		}
-		err := e.inheritUnreadPermissions(ctx, metadata, &entries[index].Sync, &objects[index].ObjectRef)
+		err = e.inheritUnreadPermissions(ctx, metadata, &entries[index].Sync, &objects[index].ObjectRef)
 		if err == nil {
 			e.storeUnreadPermissions(ctx, metadata, objects[index], defaults)
 		}

@@ -85,7 +85,8 @@ func (b *modelBucket) insertVersion(key string, index int, token, etag string, m
 	version.ObjectRef = model.ObjectRef{Key: key, Version: id, ETag: etag, Size: uint64(len(token))}
 	version.IsDeleteMarker, version.Metadata.User, version.LastModified = etag == "", metadata, b.GetTime().Truncate(time.Second)
 	b.histories[key] = slices.Insert(b.histories[key], index, version)
-	hints := engine.Hints{Created: []model.VersionID{id}, Trusted: &engine.Announcement{ETag: etag, Size: version.Size}}
+	announcement := &engine.Announcement{ETag: etag, Size: version.Size, WriteTime: b.GetTime().UnixNano()}
+	hints := engine.Hints{Created: []model.VersionID{id}, Trusted: announcement}
 	if version.IsDeleteMarker {
 		hints = engine.Hints{Markers: hints.Created}
 	}

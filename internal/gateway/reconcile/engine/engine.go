@@ -86,12 +86,14 @@ type Engine struct {
 	FormerOwner FormerOwner
 	// GenerateNonce returns a number that no other export has used.
 	GenerateNonce func() uint64
-	// CoveredPrefixes, if not nil, remembers prefixes whose events are imported, and whether they are listed.
-	CoveredPrefixes *otter.Cache[string, bool]
+	// CoveredPrefixes, if not nil, remembers prefixes whose events are imported.
+	CoveredPrefixes *otter.Cache[string, struct{}]
+	// SkippedDeletes belongs to Term.
+	SkippedDeletes *SkippedDeletes
+	// IsNameInUse, if not nil, selects the new keys that must not stay unverified.
+	IsNameInUse func(model.Location) bool
 
 	exportMetadata *otter.Cache[versionKey, exportMetadata]
-	// TrustsEvents uses Hints.Trusted, and leaves the tombstones that make that safe.
-	TrustsEvents bool
 	// IsSequential keeps every request on the calling goroutine, for deterministic simulation.
 	IsSequential bool
 }

@@ -74,6 +74,10 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		if err != nil {
 			return err
 		}
+		if source.Sync.IsUnverified(source.NeedsMetadata) && needsWrite(state, source) {
+			_, err = e.verifyFile(ctx, source.File.Location)
+			return cmp.Or(err, errChanged)
+		}
 		if err := e.dropIfDeletedBeforeRename(ctx, source); err != nil {
 			return err
 		}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
-	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -52,14 +50,6 @@ func (h *Hints) confirmsObject(object *bucket.Object) bool {
 	return h.ListedETag != "" && object.ETag == h.ListedETag || object.Version != bucket.NullVersion && slices.Contains(h.Created, object.Version)
 }
 
-func (h *Hints) getTrustedObject(key string) *bucket.Object {
-	if h.Trusted == nil || len(h.Created) != 1 || strings.HasSuffix(key, "/") || isMultipartETag(h.Trusted.ETag) {
-		return nil
-	}
-	ref := model.ObjectRef{Key: key, Version: h.Created[0], ETag: h.Trusted.ETag, Size: h.Trusted.Size}
-	return &bucket.Object{ObjectRef: ref, LastModified: time.Unix(0, h.Trusted.WriteTime)}
-}
-
 // ImportKey returns once the effect of hints is durable: the namespace has the version that was
 // current at some time during the call, and every announced version that the gateway shadowed.
 func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
@@ -72,13 +62,13 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		isNew := state.Record.Sequence == 0
 		mayBeDeleted := len(hints.Markers) > 0 || hints.HasOtherEvent
 		// A new record has a History only after a recovery. It needs the audit, whether or not its directory is in use.
-		if isNew && state.Record.History == nil && !hints.IsForced && (!e.TrustsEvents || !mayBeDeleted) {
-			isCovered, isListed, err := e.checkCoverage(ctx, key.Name, &hints)
+		if isNew && state.Record.History == nil && !hints.IsForced {
+			if mayBeDeleted {
+				e.SkippedDeletes.recordDelete(key.Name, e.Store.GetTime())
+			}
+			isCovered, err := e.checkCoverage(ctx, key.Name, &hints)
 			if err != nil || !isCovered {
 				return err
-			}
-			if object := hints.getTrustedObject(key.Name); e.TrustsEvents && isListed && object != nil && state.Record.Mark == nil {
-				return e.deliverVersion(ctx, state, object, &keytable.Import{Mode: keytable.ImportTrusted, MayHavePredecessor: true})
 			}
 		}
 		current, err := e.headListedObject(ctx, key.Name, "")
@@ -96,7 +86,7 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 				request.Mode = keytable.ImportCurrent
 			}
 			err = e.importCurrent(ctx, state, current, request)
-		case isNew && (mayBeDeleted || e.TrustsEvents):
+		case isNew && (mayBeDeleted || len(hints.Created) > 0):
 			// The tombstone keeps a listing or a trusted event from before the delete from importing the key.
 			err = e.advanceRecord(ctx, state, keytable.Transition{Import: &keytable.Import{}})
 		}
@@ -166,7 +156,7 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 			request.Writer = e.identifyWriter(ctx, object)
 		}
 	}
-	isAccepted, err := e.applyImportWithPermissions(ctx, state, request)
+	isAccepted, err := e.applyImportOverUnverified(ctx, state, request)
 	if err != nil {
 		return err
 	}
@@ -197,35 +187,35 @@ func (e *Engine) applyImport(ctx context.Context, state keyState, request *keyta
 
 // checkCoverage reports whether the events of a key without a record must be imported. They need not
 // be if its path ends in a directory that is not in use, whose first listing will find the key.
-func (e *Engine) checkCoverage(ctx context.Context, key string, hints *Hints) (isCovered, isListed bool, err error) {
+func (e *Engine) checkCoverage(ctx context.Context, key string, hints *Hints) (isCovered bool, err error) {
 	prefix, _ := keymap.SplitKey(key)
 	if e.CoveredPrefixes != nil {
-		if isListed, isCached := e.CoveredPrefixes.GetIfPresent(prefix); isCached && (isListed || !e.TrustsEvents) {
-			return true, isListed, nil
+		if _, isCached := e.CoveredPrefixes.GetIfPresent(prefix); isCached {
+			return true, nil
 		}
 	}
 	id, missing, err := e.resolvePrefix(ctx, prefix)
 	for ; err == nil && id != 0; missing = missing[1:] {
 		var directory *namespace.Directory
 		if directory, err = e.getDirectory(ctx, id); err != nil {
-			return false, false, err
+			return false, err
 		}
 		if key == directory.Prefix {
-			return true, false, nil // a marker holds the attributes of an entry in the parent
+			return true, nil // a marker holds the attributes of an entry in the parent
 		}
 		if !directory.Covers(namespace.CoverageEvents) {
 			if len(hints.Markers) > 0 || hints.HasOtherEvent {
-				return false, false, e.listIfEmpty(ctx, directory)
+				return false, e.listIfEmpty(ctx, directory)
 			}
-			return false, false, nil
+			return false, nil
 		}
-		if isListed = directory.Listed; len(missing) == 0 || len(hints.Created) == 0 || isListed {
+		if len(missing) == 0 || len(hints.Created) == 0 || directory.Listed {
 			break
 		}
 		id, err = e.addSubdirectory(ctx, id, missing[0], true)
 	}
 	if err == nil && e.CoveredPrefixes != nil {
-		e.CoveredPrefixes.Set(prefix, isListed)
+		e.CoveredPrefixes.Set(prefix, struct{}{})
 	}
-	return true, isListed, err
+	return true, err
 }

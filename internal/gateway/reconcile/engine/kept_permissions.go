@@ -25,7 +25,7 @@ type PermissionStore interface {
 // directory so far. A recovered version needs none, because its export states them.
 func (e *Engine) getStoredPermissions(request *keytable.Import, object *bucket.Object) *model.Attributes {
 	if e.Permissions == nil || request.Missing&protocol.SetPermissions == 0 || isMarker(object) ||
-		request.IsUnreadable || request.Mode.IsRecovery() || request.Mode == keytable.ImportTrusted {
+		request.IsUnreadable || request.Mode.IsRecovery() {
 		return nil
 	}
 	return new(request.Attributes.GetPermissions())

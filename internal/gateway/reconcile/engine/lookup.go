@@ -145,7 +145,10 @@ func (e *Engine) FillPage(ctx context.Context, query *bucketsync.SummaryQuery) e
 			return err
 		}
 		filledCount, page.After = filledCount+len(summaries.Entries), summaries.Next
-		if err := e.fillListedMetadata(ctx, summaries.Entries); err != nil || page.After == "" || filledCount >= query.Limit {
+		listed := slices.DeleteFunc(summaries.Entries, func(entry bucketsync.EntrySummary) bool {
+			return IsUnverified(&entry)
+		})
+		if err := e.fillListedMetadata(ctx, listed); err != nil || page.After == "" || filledCount >= query.Limit {
 			return err
 		}
 	}

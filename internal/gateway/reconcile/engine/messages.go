@@ -23,7 +23,7 @@ type Hints struct {
 	IsForced bool
 	// NeedsExport asks for the export of the key after its import, without the export delay.
 	NeedsExport bool
-	// Trusted, if set, describes Created[0]. It replaces the HEAD of a new key that has no other hint.
+	// Trusted, if set, describes Created[0]. It permits the import of a new key without a request.
 	Trusted *Announcement
 	// FirstVersion, if set, is known to have replaced no object.
 	FirstVersion model.VersionID

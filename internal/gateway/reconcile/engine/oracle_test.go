@@ -58,6 +58,7 @@ type oracle struct {
 	conflictCount                    int
 	hasRename, hasEqualETags         bool
 	hasLostEvent, hasAbandonedDelete bool
+	hasChmod                         bool
 }
 
 func newOracle(w *world) *oracle {

@@ -108,11 +108,22 @@ func (e *Engine) inheritUnreadPermissions(ctx context.Context, metadata *namespa
 	if former == nil {
 		return e.inheritFromPredecessors(ctx, metadata, cmp.Or(sync.ImportedSource, object))
 	}
-	replaced, err := e.headListedObject(ctx, former.Key, former.Version)
-	if err != nil || e.copyPermissions(metadata, metadata.Missing&protocol.SetPermissions, []*bucket.Object{replaced}) == 0 {
+	// The versions that were written to the key during the move can restrict the file too.
+	ownHistory := *metadata
+	err := e.inheritFromPredecessors(ctx, &ownHistory, object)
+	if err != nil {
 		return err
 	}
-	return e.inheritFromPredecessors(ctx, metadata, former)
+	hasOwnMode := metadata.Missing&^ownHistory.Missing&protocol.SetMode != 0
+	replaced, err := e.headListedObject(ctx, former.Key, former.Version)
+	if err == nil && e.copyPermissions(metadata, metadata.Missing&protocol.SetPermissions, []*bucket.Object{replaced}) != 0 {
+		err = e.inheritFromPredecessors(ctx, metadata, former)
+	}
+	if hasOwnMode {
+		metadata.Attributes.Mode &= ownHistory.Attributes.Mode
+		metadata.Missing &^= protocol.SetMode
+	}
+	return err
 }
 
 // readMarkerAttributes returns the attributes that marker gives its directory, with the permissions of the

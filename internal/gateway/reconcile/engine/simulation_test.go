@@ -192,7 +192,11 @@ func checkSeed(seed uint64, generate func(*rand.Rand) scenario) error {
 
 // See journal/repeated-export-at-failover.md. A change of the engine's requests can move the bug to another seed.
 func TestKnownBugRepeatedExportMakesASaveAConflictCopy(t *testing.T) {
-	err := checkSeed(1723011, func(random *rand.Rand) scenario { return generateScenario(random, "") })
+	err := checkSeed(1723011, func(random *rand.Rand) scenario {
+		s := generateScenario(random, "")
+		s.trustsEvents = false
+		return s
+	})
 	require.ErrorContains(t, err, "was replaced, but the mount has", "the known bug did not show")
 }
 

@@ -93,7 +93,13 @@ func (c *PermissionCheck) checkDirectory(ctx context.Context, directory inheriti
 		if err != nil {
 			return nil, err
 		}
-		if unread := c.selectUnread(page.Entries); len(unread) > 0 {
+		if !c.IsLocal {
+			err = c.storeFirstVersions(ctx, page.Entries)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if unread := c.selectUnread(page.Entries, directory.defaults); len(unread) > 0 {
 			if err := c.fillListedMetadata(ctx, unread); err != nil {
 				return nil, err
 			}
@@ -132,9 +138,12 @@ func (c *PermissionCheck) checkDirectory(ctx context.Context, directory inheriti
 }
 
 // selectUnread returns those of entries whose permissions can be only in a noncurrent version that no gateway has read.
-// A change of a directory does not affect those.
-func (c *PermissionCheck) selectUnread(entries []bucketsync.EntrySummary) []bucketsync.EntrySummary {
+// A change of a directory does not affect those. It adds the unverified entries that defaults would expose.
+func (c *PermissionCheck) selectUnread(entries []bucketsync.EntrySummary, defaults Defaults) []bucketsync.EntrySummary {
 	return slices.DeleteFunc(slices.Clone(entries), func(entry bucketsync.EntrySummary) bool {
+		if IsUnverified(&entry) && entry.Stat.Attributes.IsExposedBy(defaults.File) {
+			return false
+		}
 		return c.IsLocal || !entry.NeedsMetadata || !entry.Sync.HasUnreadPredecessor && entry.Stat.Kind != model.KindDirectory
 	})
 }

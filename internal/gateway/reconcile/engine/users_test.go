@@ -21,6 +21,7 @@ const hostName = "h1"
 // clients, and take keys:
 //
 //	PUT, DELETE
+//	PRIVATE    a PUT that states mode 0600
 //	REPEAT     a PUT with the bytes of the current or last version
 //	MULTIPART  an upload that began before the current version was written, and so ranks below it
 //	COPY       a server-side copy, which keeps the gateway's metadata
@@ -87,6 +88,8 @@ func (w *world) runObjectOperation(verb, source, key string) {
 		w.oracle.recordRestoredBytes(key, etag)
 	case verb == "EDIT" && original != nil:
 		metadata = original.Metadata.User
+	case verb == "PRIVATE":
+		verb, metadata = "PUT", privateMetadata
 	case verb == "REPEAT":
 		for _, version := range history {
 			etag = cmp.Or(etag, version.ETag)
@@ -171,6 +174,7 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 		_, err = runMutation(m, namespace.Remove, namespace.RemoveCommand{Request: protocol.RemoveRequest{ID: m.newID(), Location: location, IsDirectory: isDirectory}})
 	case verb == "chmod":
 		request := protocol.SetAttributesRequest{ID: m.newID(), File: model.FileRef{Location: location, Inode: inode}, Mask: protocol.SetMode}
+		m.oracle.hasChmod = true
 		request.Attributes.Mode = file.Stat.Attributes.Mode + 1
 		_, err = runMutation(m, namespace.SetAttributes, namespace.SetAttributesCommand{Request: request})
 	case verb == "link":
@@ -234,13 +238,16 @@ func (m mount) lookupPath(path string) (location model.Location, file *model.Sna
 		location, file = model.Location{Directory: file.Stat.Inode, Name: name}, nil
 		query := &namespace.FileQuery{File: model.FileRef{Location: location}}
 		result, err := namespace.Lookup.Call(background, m.engine.Caller, location.Directory.Home(), query)
-		if query.Origin.NamesChecked = true; status.Is(err, status.Unlisted) {
+		query.Origin.NamesChecked = true
+		for needsCheck := status.Is(err, status.Unlisted); needsCheck; {
 			if err = m.engine.CheckName(background, location); err == nil {
 				result, err = namespace.Lookup.Call(background, m.engine.Caller, location.Directory.Home(), query)
 			}
+			needsCheck = err == nil && result.Reply.Snapshot.Stat.PermissionSource == model.PermissionsUnknown
 		}
 		if err == nil {
 			file = &result.Reply.Snapshot
+			m.oracle.checkPermissions(file)
 		} else if !status.Is(err, status.NotFound) {
 			return location, nil, err
 		}
@@ -287,6 +294,11 @@ func runMutation[Command any](m mount, operation statemachine.Command[Command, n
 			result, err = namespace.AwaitResult.Call(background, m.engine.Caller, location.Directory.Home(), &id)
 		}
 		switch {
+		case status.Is(err, status.Unlisted), err == nil && result.Code == status.Unlisted:
+			if err == nil {
+				origin.Attempt = result.NextAttempt
+			}
+			err = m.checkNames(&command, *location)
 		case err != nil:
 		case result.Step == namespace.StepPrepare:
 			if origin.PreparedDirectory = result.Reply.Snapshot.Stat.Inode; operation.ID == namespace.Rename.ID {
@@ -306,4 +318,16 @@ func runMutation[Command any](m mount, operation statemachine.Command[Command, n
 			return nil, err
 		}
 	}
+}
+
+// checkNames follows a command that has met an unverified entry at location or at its target.
+func (m mount) checkNames(command any, location model.Location) error {
+	target := location
+	switch command := command.(type) {
+	case *namespace.RenameCommand:
+		target = command.Request.Target
+	case *namespace.LinkCommand:
+		target = command.Request.Location
+	}
+	return cmp.Or(m.engine.CheckName(background, location), m.engine.CheckName(background, target))
 }

@@ -117,6 +117,7 @@ type task struct {
 
 // settings are those of the gateways.
 type settings struct {
+	// trustsEvents imports new keys from their events, as a gateway does beyond its eager import rate.
 	trustsEvents bool
 	raceWindow   engine.RaceWindow
 	// exportsInParts makes the export of each file a multipart upload.
@@ -222,7 +223,8 @@ func (*world) Sleep(context.Context, time.Duration) error { return nil }
 func (w *world) newEngine(c caller) *engine.Engine {
 	e := &engine.Engine{
 		Caller: c, Store: w.bucket, Pointers: w.pointers, Resolver: w, Clock: w,
-		IsSequential: true, TrustsEvents: w.trustsEvents, RaceWindow: w.raceWindow, ImportKeys: w.importKeys,
+		IsSequential: true, Defaults: engine.Defaults{File: model.Attributes{Mode: 0o644}},
+		RaceWindow: w.raceWindow, ImportKeys: w.importKeys,
 		OrderWrites: func(_ context.Context, pair *namespace.WritePair) (*namespace.WriteOrder, error) {
 			return w.orderWrites(pair), nil
 		},
@@ -261,7 +263,9 @@ func (w *world) electLeader(shard statemachine.ShardID) {
 	}
 	next.engine.Term, next.engine.TermStart = w.simulator.Term, w.now
 	mustCall(w, namespace.SetRaceWindow.Operation, shard, &w.raceWindow)
+	next.engine.SkippedDeletes = engine.NewSkippedDeletes(w.bucket.GetTime())
 	if previous == nil {
+		next.engine.SkippedDeletes = engine.NewSkippedDeletes(w.bucket.GetTime().Add(-time.Minute))
 		return
 	}
 	for _, key := range slices.Sorted(maps.Keys(previous.tasks)) {
@@ -430,6 +434,8 @@ func (w *world) deliverEvent(index int) {
 	}
 	if w.needsScan = w.needsScan || isLost; isLost {
 		w.oracle.hasLostEvent = true
+	} else if w.trustsEvents && event.Hints.Trusted != nil {
+		w.startNewKeyImport(event)
 	} else {
 		w.getTask(event.Key).hints.Merge(event.Hints)
 	}

@@ -70,6 +70,8 @@ func Register(registry *statemachine.Registry) {
 	registerRenameChecks(registry)
 	StoreUsedNames.Handle(registry, storeUsedNames)
 	GetNextUsedNames.Handle(registry, getNextUsedNames)
+	SelectNewKeys.Handle(registry, selectNewKeys)
+	ImportNewKeys.Handle(registry, importNewKeys)
 	GetUnstoredPermissions.Handle(registry, getUnstoredPermissions)
 	GetExportSource.Handle(registry, getExportSource)
 	GetExportSources.Handle(registry, getExportSources)

@@ -10,7 +10,7 @@ import (
 )
 
 // ApplyImport makes the entry at the path of a key reflect a version. It refuses the import if the
-// directory has moved, the entry is busy, or the version needs a permission record.
+// directory has moved, the entry is busy or unverified, or the version needs a permission record.
 func (keyTablePeer) ApplyImport(txn *statemachine.Txn, request *keytable.Import) bool {
 	prefix, component := keymap.SplitKey(request.Key)
 	directory, err := getPrefixDirectory(txn, request.Directory, prefix)
@@ -18,7 +18,7 @@ func (keyTablePeer) ApplyImport(txn *statemachine.Txn, request *keytable.Import)
 		return false
 	}
 	location, entry := findComponentEntry(txn, directory.ID, component)
-	if findUnstoredPermissions(txn, directory, location, entry, request) != nil {
+	if needsVerification(entry, request) || findUnstoredPermissions(txn, directory, location, entry, request) != nil {
 		return false
 	}
 	return importVersion(txn, directory, location, entry, request)
@@ -142,6 +142,9 @@ func replaceContent(
 	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked || hasUnreadPredecessor || request.IsUnreadable
 	if request.IsUnreadable || hasUnreadPredecessor && txn.ClusterVersion >= 3 {
 		entry.Sync.IsUnreadable, entry.Sync.KeepsPermissions = request.IsUnreadable, keepsPermissions
+	}
+	if request.Mode == keytable.ImportTrusted && txn.ClusterVersion >= 4 {
+		entry.Sync.IsFromEvent, entry.Sync.KeepsPermissions = true, true
 	}
 	if request.Mode == keytable.ImportListed {
 		namespace.RecordListedEntry(txn, directory, entry)

@@ -162,6 +162,13 @@ func setMetadata(txn *statemachine.Txn, batch *MetadataBatch) (*wire.Empty, erro
 		if entry == nil || !entry.NeedsMetadata || uint64(entry.Stat.Revision-metadata.Revision) > entry.Sync.InheritingImportCount {
 			continue
 		}
+		if entry.IsUnverified() && !metadata.IsUnreadable {
+			verifyEntry(txn, entry, &metadata)
+			continue
+		}
+		if metadata.IsFirstVersion {
+			continue
+		}
 		if entry.Stat.Revision != metadata.Revision {
 			if metadata.Missing |= ^protocol.SetPermissions; metadata.Kind != entry.Stat.Kind {
 				continue
@@ -193,6 +200,7 @@ func setMetadata(txn *statemachine.Txn, batch *MetadataBatch) (*wire.Empty, erro
 			entry.ApplyMetadata(&metadata)
 		}
 		entry.NeedsMetadata, entry.Sync.IsUnreadable, entry.Sync.KeepsPermissions = false, false, false
+		entry.Sync.IsFromEvent = false
 		namespace.PutEntry(txn, entry)
 		if entry.IsDirectory() {
 			txn.Emit(namespace.DirectoryChanged{Inode: entry.Stat.Inode})

@@ -18,7 +18,7 @@ func ReadListedRange(reader kv.Reader, first, last string, generation uint64) (L
 		keys.records[string(key[len(start)-len(first):])] = value
 		return true
 	})
-	return keys, checkGeneration(reader, generation)
+	return keys, CheckGeneration(reader, generation)
 }
 
 // AdoptKey makes the version of request the base of its key, if the key has never had one and

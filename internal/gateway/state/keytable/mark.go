@@ -37,6 +37,10 @@ func applyNotices(txn *statemachine.Txn, batch *NoticeBatch) {
 	for index := range batch.Notices {
 		notice := &batch.Notices[index]
 		record := getRecord(txn, notice.Key)
+		if notice.Corrected != nil {
+			correctBase(txn, record, notice)
+			continue
+		}
 		if notice.AwaitsSuccessor {
 			record.advanceSuccessor(notice.Released, SuccessorAwaited)
 		}

@@ -233,6 +233,8 @@ type Notice struct {
 	AwaitsSuccessor bool
 	// Succeeded is a version whose successor is in the bucket or was removed. The Notice then has no other field but Key.
 	Succeeded model.VersionID
+	// Corrected is a version whose event stated another ETag or size. The Notice then has no other field but Key.
+	Corrected *Version
 }
 
 // NoticeBatch is the payload of the message that carries notices.

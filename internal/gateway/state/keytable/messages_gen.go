@@ -1242,8 +1242,8 @@ func (z MarkQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Directory.MarshalMsg(o)
@@ -1272,6 +1272,15 @@ func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Succeeded")
 		return
+	}
+	if z.Corrected == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Corrected.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Corrected")
+			return
+		}
 	}
 	return
 }
@@ -1372,6 +1381,25 @@ func (z *Notice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Corrected = nil
+		} else {
+			if z.Corrected == nil {
+				z.Corrected = new(Version)
+			}
+			bts, err = z.Corrected.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Corrected")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1393,6 +1421,11 @@ func (z *Notice) Msgsize() (s int) {
 		s += z.Owner.Msgsize()
 	}
 	s += msgp.BoolSize + z.Succeeded.Msgsize()
+	if z.Corrected == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Corrected.Msgsize()
+	}
 	return
 }
 

@@ -54,8 +54,6 @@ type Record struct {
 	HasRecentWrite bool
 	// FormerSave is set from a recovery until the key's next import or export.
 	FormerSave *FormerSave
-	// IsFromEvent means that Base was imported from its event alone, so that its entry can be unverified.
-	IsFromEvent bool
 }
 
 // FormerSave is an exported save whose entry a recovery has discarded. A write can still replace it within its race

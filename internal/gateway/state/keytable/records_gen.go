@@ -1275,8 +1275,8 @@ func (z *Owner) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Base.ID.MarshalMsg(o)
@@ -1404,7 +1404,6 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.IsFromEvent)
 	return
 }
 
@@ -1818,14 +1817,6 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsFromEvent, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsFromEvent")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1896,7 +1887,6 @@ func (z *Record) Msgsize() (s int) {
 	} else {
 		s += z.FormerSave.Msgsize()
 	}
-	s += msgp.BoolSize
 	return
 }
 

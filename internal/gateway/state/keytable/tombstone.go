@@ -24,9 +24,10 @@ func getGeneration(reader kv.Reader) uint64 { return kv.GetUint64(reader, []byte
 // isObservationExpired reports whether a tombstone from generation observed can have been reclaimed.
 func isObservationExpired(observed, current uint64) bool { return observed+1 < current }
 
-func checkGeneration(reader kv.Reader, generation uint64) error {
+// CheckGeneration fails with status.Stale if an observation of the bucket from generation is too old to import.
+func CheckGeneration(reader kv.Reader, generation uint64) error {
 	if current := getGeneration(reader); isObservationExpired(generation, current) {
-		return status.Errorf(status.Stale, "the listing began in generation %d, and the key table is in generation %d", generation, current)
+		return status.Errorf(status.Stale, "the bucket was observed in generation %d, and the key table is in generation %d", generation, current)
 	}
 	return nil
 }

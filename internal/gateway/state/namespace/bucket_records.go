@@ -213,12 +213,14 @@ type Metadata struct {
 	Writer       keytable.Writer
 	// IsReplica means that the time in the listing says nothing about the arrival of the object.
 	IsReplica bool
-	// Skipped is that of the import of a marker.
+	// Skipped is that of the import of a marker, or says that older versions supply permissions to an unverified entry.
 	Skipped *keytable.SkippedVersions
 	// VisibleTime is the Correction.VisibleTime of an imported marker.
 	VisibleTime int64
 	// IsFirstVersion replaces Kind and Attributes. It says that a listing shows no version below that of the entry.
 	IsFirstVersion bool
+	// Object is the source of an unverified entry, if its event stated another ETag or size.
+	Object *model.ObjectRef
 }
 
 // DirectoryPage asks for up to Limit directories with ids above After.

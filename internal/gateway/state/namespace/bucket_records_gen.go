@@ -1787,8 +1787,8 @@ func (z *FormerPath) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -1825,6 +1825,15 @@ func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.VisibleTime)
 	o = msgp.AppendBool(o, z.IsFirstVersion)
+	if z.Object == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Object.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Object")
+			return
+		}
+	}
 	return
 }
 
@@ -1952,6 +1961,25 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Object = nil
+		} else {
+			if z.Object == nil {
+				z.Object = new(model.ObjectRef)
+			}
+			bts, err = z.Object.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Object")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1973,6 +2001,11 @@ func (z *Metadata) Msgsize() (s int) {
 		s += z.Skipped.Msgsize()
 	}
 	s += msgp.Int64Size + msgp.BoolSize
+	if z.Object == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Object.Msgsize()
+	}
 	return
 }
 

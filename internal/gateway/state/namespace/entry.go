@@ -224,6 +224,8 @@ func findName(reader kv.Reader, origin *Origin, location model.Location) (*Direc
 		return nil, nil, errUnlisted
 	case entry != nil && entry.State == EntryBusy:
 		return nil, nil, NewBusyError(entry.Stat.Inode)
+	case entry.IsUnverified():
+		return nil, nil, errUnverified
 	}
 	return directory, entry, nil
 }

@@ -55,9 +55,14 @@ func scanDirectory(view *statemachine.View, query *DirectoryQuery) (*ScannedEntr
 	scanned := &ScannedEntries{}
 	ScanEntries(view, directory.ID, query.Request.After, func(location model.Location, value []byte) bool {
 		header := DecodeEntryHeader(value)
-		if header.NeedsMetadata && DecodeEntry(location, value).IsUnreadable() {
-			if header.NeedsMetadata = false; header.Stat.Kind != model.KindDirectory {
-				header.Stat.Kind = 0 // It can be a symlink.
+		if header.NeedsMetadata {
+			switch entry := DecodeEntry(location, value); {
+			case entry.IsUnverified():
+				header.NeedsMetadata, header.Stat.Kind = false, getListedKind(header.Stat.Size)
+			case entry.IsUnreadable() && entry.IsDirectory():
+				header.NeedsMetadata = false
+			case entry.IsUnreadable():
+				header.NeedsMetadata, header.Stat.Kind = false, 0 // It can be a symlink.
 			}
 		}
 		switch {

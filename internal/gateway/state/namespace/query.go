@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"errors"
 	"strings"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -28,7 +29,7 @@ func findReadableEntry(reader kv.Reader, query *FileQuery) *Entry {
 		read = getEntryRecord
 	}
 	entry := read(reader, location)
-	if entry == nil || entry.State != EntryLive {
+	if entry == nil || entry.State != EntryLive || entry.IsUnverified() {
 		return nil
 	}
 	if origin.Prefix == "" || entry.Stat.Inode == model.RootDirectory ||
@@ -42,7 +43,10 @@ func lookupName(view *statemachine.View, query *FileQuery) (*Result, error) {
 	entry := findReadableEntry(view, query)
 	if entry == nil {
 		var err error
-		if _, entry, err = findExistingName(view, &query.Origin, query.File.Location); err != nil {
+		_, entry, err = findExistingName(view, &query.Origin, query.File.Location)
+		if errors.Is(err, errUnverified) { // It gets PermissionsUnknown below, which no host may see.
+			entry = LoadEntry(view, query.File.Location)
+		} else if err != nil {
 			return nil, err
 		}
 	}
@@ -73,11 +77,17 @@ func getFile(view *statemachine.View, query *FileQuery) (*Result, error) {
 	if file.entry == nil {
 		return nil, errNotFound
 	}
+	if file.entry.IsUnverified() && !query.Origin.NamesChecked {
+		return nil, errUnverified
+	}
 	return newContentResult(file.entry), nil
 }
 
 func describeEntry(view *statemachine.View, location *model.Location) (*Entry, error) {
 	_, entry, err := findExistingName(view, &Origin{}, *location)
+	if errors.Is(err, errUnverified) {
+		return LoadEntry(view, *location), nil
+	}
 	return entry, err
 }
 

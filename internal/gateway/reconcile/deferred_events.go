@@ -1,0 +1,87 @@
+package reconcile
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
+)
+
+// Beyond Config.EagerImportRate, the events of new versions wait for their shard's next batch. Those of one key then
+// share one import, and a new key needs no request to the bucket. See journal/decisions/imports-from-events.md.
+
+const (
+	// deferredEventDelay leaves more than half of the 1 s in which a write should reach the other side.
+	deferredEventDelay    = 400 * time.Millisecond
+	maxDeferredEventCount = 4096
+	// newKeyBatchLength bounds the time for which one command keeps the lookups of its shard waiting.
+	newKeyBatchLength = 64
+	// eagerImportBurst is the time for which unused capacity of Config.EagerImportRate is kept.
+	eagerImportBurst = 10 * time.Second
+)
+
+type deferredEvents = workqueue.Batcher[awaitedHints, struct{}]
+
+func (t *term) newDeferredEvents() *deferredEvents {
+	flush := func(events []awaitedHints) ([]struct{}, error) {
+		t.importDeferredEvents(events)
+		return nil, nil // Each event has its own waiter.
+	}
+	return workqueue.NewBatcher(deferredEventDelay, maxDeferredEventCount, flush)
+}
+
+// startEvents is scheduler.startHints for hints that no file operation waits for.
+func (t *term) startEvents(keys []engine.KeyHints) *hintCall {
+	call, events := newHintCall(keys)
+	events = slices.DeleteFunc(events, func(event awaitedHints) bool {
+		isDeferred := event.Hints.Trusted != nil && !t.service.eagerImportLimiter.Allow()
+		if isDeferred {
+			t.deferredEvents.Add(event)
+		}
+		return isDeferred
+	})
+	t.scheduler.queueHints(events, false)
+	return call
+}
+
+func (t *term) importDeferredEvents(events []awaitedHints) {
+	ctx, cancel := context.WithTimeout(t.leader.Context(), hintTimeout)
+	defer cancel()
+	// A key with several versions needs its history in any case.
+	eventCounts := make(map[string]int, len(events))
+	for index := range events {
+		eventCounts[events[index].Key]++
+	}
+	var single, repeated []awaitedHints
+	for _, event := range events {
+		if eventCounts[event.Key] == 1 && !t.service.workers.areImportsStopped() {
+			single = append(single, event)
+		} else {
+			repeated = append(repeated, event)
+		}
+	}
+	t.scheduler.queueHints(repeated, false)
+	for batch := range slices.Chunk(single, newKeyBatchLength) {
+		t.importNewKeys(ctx, batch)
+	}
+}
+
+// importNewKeys leaves each other key of events to the scheduler, as it does all of them after a failure.
+func (t *term) importNewKeys(ctx context.Context, events []awaitedHints) {
+	keys := make([]engine.KeyHints, len(events))
+	for index := range events {
+		keys[index] = events[index].KeyHints
+	}
+	newKeys, err := t.engine.SelectNewKeys(ctx, t.leader.Shard, keys)
+	if err == nil {
+		err = t.engine.ImportNewKeys(ctx, t.leader.Shard, newKeys)
+	}
+	if err == nil {
+		for _, index := range newKeys.Indexes {
+			events[index].Hints = engine.Hints{}
+		}
+	}
+	t.scheduler.queueHints(events, false)
+}
