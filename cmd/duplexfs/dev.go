@@ -48,7 +48,7 @@ func (f *devClusterFlags) buildConfig() devcluster.Config {
 func init() {
 	var clusterFlags devClusterFlags
 	var external devcluster.ExternalStore
-	var printJSON, transfersOwnership bool
+	var printJSON, transfersOwnership, servesNFS bool
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a store, gateways and mounts on this machine",
@@ -66,6 +66,9 @@ stops everything. A later run on the same directory has the same data.`,
 					return errors.New("--s3-endpoint needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
 				}
 				config.ExternalStore = &external
+			}
+			if servesNFS {
+				config.NFSExport = devcluster.LoopbackExport
 			}
 			if transfersOwnership {
 				config.Transfer = devcluster.TransferAfterWait
@@ -87,6 +90,8 @@ stops everything. A later run on the same directory has the same data.`,
 	clusterFlags.addFlags(flags, 3, 0)
 	flags.StringVar(&clusterFlags.config.Directory, "dir", "duplexfs-dev", "directory for data, logs, certificates and mount points")
 	flags.BoolVar(&clusterFlags.config.FaultInjection, "fault-injection", false, "enable disk and network faults; kill -9 then loses unsynced writes")
+	flags.BoolVar(&servesNFS, "nfs", false,
+		"export the bucket over NFSv4.1 to every user of this machine, also as root")
 	flags.BoolVar(&printJSON, "json", false, "print cluster.json on one line instead of the summary")
 	flags.StringVar(&external.Endpoint, "s3-endpoint", "", "use this S3 endpoint instead of the simulated store, with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	flags.StringVar(&external.Bucket, "bucket", "", "with --s3-endpoint: an existing versioned bucket")
@@ -104,6 +109,9 @@ func printDevCluster(output io.Writer, cluster *devcluster.Cluster) {
 	fmt.Fprintf(output, "The cluster is ready: %d gateways, %d store nodes, %d mounts. Ctrl-C stops it.\n\n", len(info.Gateways), len(info.Stores), len(info.Mounts))
 	for _, mount := range info.Mounts {
 		fmt.Fprintf(output, "  Mount %-7s%s\n", mount.Host, mount.Path)
+	}
+	for _, address := range info.NFSAddresses {
+		fmt.Fprintf(output, "  NFS          %s\n", address)
 	}
 	fmt.Fprintf(output, "  Web page     http://%s/\n", info.Gateways[0].HTTPAddress)
 	fmt.Fprintf(output, "  Description  %s\n\nList the bucket:\n\n", cluster.InfoPath())

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/gateway/admin/web"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/nfs"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/platform/config"
 	"duplexfs.dev/duplexfs/internal/platform/httpserver"
@@ -28,6 +30,7 @@ type Config struct {
 	Bucket            bucket.Config
 	Sync              reconcile.Config
 	Web               web.Config
+	NFS               nfs.Config
 	AuditLog          string
 	ContentCacheBytes int64
 	DiskCacheBytes    int64
@@ -40,6 +43,7 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 	bucket.AddFlags(flags, &c.Bucket)
 	reconcile.AddFlags(flags, &c.Sync)
 	web.AddFlags(flags, &c.Web)
+	nfs.AddFlags(flags, &c.NFS)
 	// The audit log makes every change traceable. It is off by default because it grows with each one;
 	// turn it on once its disk and rotation are sized. See journal/operator-tools.md.
 	flags.StringVar(&c.AuditLog, "audit-log", "", "`file` that receives a JSON line for each save, rename, delete, conflict, fenced write and broken lock")
@@ -55,7 +59,7 @@ func (c *Config) validate() error {
 	if c.LeaseDuration > maxLeaseDuration {
 		return fmt.Errorf("--lease %v is above the maximum of %v", c.LeaseDuration, maxLeaseDuration)
 	}
-	return c.Sync.Validate()
+	return cmp.Or(c.NFS.Validate(), c.Sync.Validate())
 }
 
 // listSharedSettings returns the configuration keys that a gateway takes over when it joins.

@@ -23,6 +23,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/content"
 	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/mountserver"
+	"duplexfs.dev/duplexfs/internal/gateway/nfs"
 	"duplexfs.dev/duplexfs/internal/gateway/ownership"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
@@ -95,6 +96,12 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 	if err != nil {
 		return err
 	}
+	nfsServer, err := nfs.NewServer(config.NFS, nfs.Gateway{
+		Router: node.Router(), AwaitClusterID: node.AwaitClusterID, LeaseDuration: config.LeaseDuration,
+	})
+	if err != nil {
+		return err
+	}
 	settings, err := config.listSharedSettings()
 	if err != nil {
 		return err
@@ -124,6 +131,9 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 	nodeCtx, stopNode := context.WithCancel(serviceCtx)
 	group.Go(func() error {
 		defer stopNode()
+		if nfsServer != nil {
+			nfsServer.Run(ctx)
+		}
 		<-ctx.Done()
 		syncer.FlushUsedNames(nodeCtx)
 		return nil

@@ -54,6 +54,8 @@ type Config struct {
 	DirectHandover bool
 	// SimulatedRoundTrip delays those datagrams, which bypass the relays of a test cluster.
 	SimulatedRoundTrip time.Duration
+	// AwaitHost, if not nil, precedes the replacement of an expired lease. It waits while a remote host is silent.
+	AwaitHost func(context.Context) error
 }
 
 // Observer is the owner of a Client's open files and locks.

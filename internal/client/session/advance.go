@@ -56,7 +56,7 @@ func (f *File) HasNewLock(caller Caller) bool {
 // findNewLock returns the advance that a use of h by caller is due.
 func (h *openHandle) findNewLock(caller Caller) (advance handle.Advance, isDue bool) {
 	s := h.session
-	if s.lockSequence <= h.lockSequence {
+	if s.lockSequence <= h.lockSequence || s.config.KeepsViews {
 		return advance, false
 	}
 	if s.config.SharesOpens {
@@ -322,7 +322,7 @@ func (h *openHandle) followSave(saved *handle.Saved, relatives []ActorID, isImpl
 	h.saving.postponedRelatives = nil
 	for _, other := range slices.Clone(h.inode.writers) {
 		switch {
-		case other == h || !slices.Contains(relatives, other.opener):
+		case other == h || !slices.Contains(relatives, other.opener) || h.session.config.KeepsViews:
 		case other.opener != h.opener && other.needsAccessCheck(&saved.Snapshot.Stat):
 		case isImplicit && other.CouldMixWith(&saved.Snapshot.Stat):
 			h.saving.postponedRelatives = relatives

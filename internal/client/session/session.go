@@ -42,6 +42,9 @@ type Config struct {
 	// SharesOpens makes the opens of one revision share one handle. Any lock then refreshes all handles, and any
 	// unlock saves them.
 	SharesOpens bool
+	// KeepsViews is for a front end that cannot invalidate what its callers cache. No save through another handle and
+	// no lock on another file then advances a handle.
+	KeepsViews bool
 }
 
 // FrontEnd answers the questions about callers that their ids do not. It is called without the Session's mutex.

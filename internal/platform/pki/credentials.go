@@ -16,6 +16,8 @@ import (
 // handshake, so a rotated certificate or authority takes effect without a restart.
 type Credentials struct {
 	directory string // Empty for a fixed bundle.
+	// delegation, if not nil, is the certificate that describes the host of Delegate.
+	delegation []byte
 
 	mutex   sync.Mutex
 	current *parsedBundle
@@ -105,13 +107,21 @@ func (c *Credentials) ClientConfig() *tls.Config {
 		MinVersion:                  tls.VersionTLS13,
 		ServerName:                  nodeServerName,
 		DynamicRecordSizingDisabled: true,
-		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.Certificate(), nil },
+		GetClientCertificate:        c.getClientCertificate,
 		// RootCAs cannot be reloaded, so VerifyConnection replaces the built-in verification.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			return VerifyNode(state.PeerCertificates[0], c.getCurrent().authorities)
 		},
 	}
+}
+
+func (c *Credentials) getClientCertificate(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+	certificate := *c.Certificate()
+	if c.delegation != nil {
+		certificate.Certificate = [][]byte{certificate.Certificate[0], c.delegation}
+	}
+	return &certificate, nil
 }
 
 // VerifyNode checks that certificate is a valid RoleNode certificate signed by one of authorities.
@@ -130,7 +140,11 @@ func GetPeerIdentity(state tls.ConnectionState) (Identity, error) {
 	if len(state.PeerCertificates) == 0 {
 		return Identity{}, errors.New("the peer presented no certificate")
 	}
-	return ParseIdentity(state.PeerCertificates[0])
+	identity, err := ParseIdentity(state.PeerCertificates[0])
+	if err == nil && len(state.PeerCertificates) > 1 && !state.PeerCertificates[1].IsCA {
+		return parseDelegation(identity, state.PeerCertificates[1])
+	}
+	return identity, err
 }
 
 func (c *Credentials) getCurrent() *parsedBundle {

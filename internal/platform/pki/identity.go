@@ -48,7 +48,7 @@ func ParseRole(name string) (Role, error) {
 type Identity struct {
 	Role   Role
 	Name   string
-	NodeID uint64 // RoleNode only.
+	NodeID uint64 // That of a RoleNode, or of the node that acts for a RoleHost.
 
 	// Restrictions that the gateway enforces on RoleHost.
 	Prefix     string

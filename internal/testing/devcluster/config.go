@@ -16,6 +16,9 @@ const (
 	maxProcessCount  = 1000
 )
 
+// LoopbackExport is the Config.NFSExport that gives every user of this machine the whole bucket.
+const LoopbackExport = "127.0.0.0/8 no-root-squash any-port"
+
 // Config describes the cluster that Start runs.
 type Config struct {
 	// Directory holds all data, logs, certificates and mount points.
@@ -44,6 +47,8 @@ type Config struct {
 	FaultInjection bool
 	// Profiling gives each mount a DebugAddress that serves pprof.
 	Profiling bool
+	// NFSExport, unless empty, is the --nfs-export of each gateway. Info.NFSAddresses then lists them.
+	NFSExport string
 
 	// Env is added to the environment of every process, and each list of arguments to the command
 	// line of every process of its kind.

@@ -38,6 +38,9 @@ type Info struct {
 	RoundTrip     time.Duration `json:"round_trip,omitempty"`
 	EchoAddresses []string      `json:"echo_addresses,omitempty"`
 
+	// NFSAddresses has one address for each gateway, if they serve NFS.
+	NFSAddresses []string `json:"nfs_addresses,omitempty"`
+
 	Mounts   []MountInfo `json:"mounts"`
 	Gateways []NodeInfo  `json:"gateways"`
 	Stores   []NodeInfo  `json:"stores"`

@@ -139,8 +139,22 @@ func (c *Cluster) defineGateways() (err error) {
 		gateway.Args = append(gateway.Args, "--http-listen", gateway.HTTPAddress, "--s3-endpoint", c.Info.S3Endpoint,
 			"--region", c.Info.Region, "--bucket", c.Info.Bucket, "--prefix="+c.Info.Prefix, "--queue-url="+c.Info.QueueURL)
 		gateway.Args = append(gateway.Args, "--default-uid", strconv.Itoa(os.Getuid()), "--default-gid", strconv.Itoa(os.Getgid()))
+		err = c.defineNFS(gateway)
+		if err != nil {
+			return err
+		}
 		gateway.Args = append(gateway.Args, c.Config.GatewayArgs...)
 	}
 	c.Info.AdminTLSDirectory = c.joinPath("tls", "admin")
 	return c.Authority.IssueDirectory(pki.Identity{Role: pki.RoleAdmin, Name: "admin"}, c.Info.AdminTLSDirectory)
+}
+
+func (c *Cluster) defineNFS(gateway *Process) error {
+	if c.Config.NFSExport == "" {
+		return nil
+	}
+	address, err := c.ReserveAddress(gateway.Name + "/nfs")
+	c.Info.NFSAddresses = append(c.Info.NFSAddresses, address)
+	gateway.Args = append(gateway.Args, "--nfs-listen", address, "--nfs-export", c.Config.NFSExport)
+	return err
 }

@@ -1,0 +1,234 @@
+package nfs
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"log/slog"
+	"net/netip"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+)
+
+const (
+	maxClientCount = 4096
+	// serverName is the owner and the scope of every gateway, since they serve the same files under the same handles.
+	serverName = "duplexfs"
+	// requestFlags has the flags that the request of EXCHANGE_ID may have.
+	requestFlags = nfsv4.EXCHGID4_FLAG_SUPP_MOVED_REFER | nfsv4.EXCHGID4_FLAG_SUPP_MOVED_MIGR |
+		nfsv4.EXCHGID4_FLAG_SUPP_FENCE_OPS | nfsv4.EXCHGID4_FLAG_BIND_PRINC_STATEID | nfsv4.EXCHGID4_FLAG_MASK_PNFS |
+		nfsv4.EXCHGID4_FLAG_UPD_CONFIRMED_REC_A
+)
+
+var hostLabelPattern = regexp.MustCompile(`^[A-Za-z0-9-]{1,32}`)
+
+// clientOwner identifies a machine across its reboots. With the address, no machine can end the state of another.
+type clientOwner struct {
+	address netip.Addr
+	name    string
+}
+
+// client is the state of one boot of one machine.
+type client struct {
+	server   *Server
+	id       uint64
+	owner    clientOwner
+	verifier [8]byte
+	hostName string
+	export   *export
+
+	// creationMutex serializes CREATE_SESSION and the end of the client, and guards the next two fields.
+	creationMutex    sync.Mutex
+	creationSequence uint32
+	lastCreation     *nfsv4.CreateSession4resok
+	// These are set before isConfirmed, which the mutex of the server guards with sessions.
+	clusterID   uint64
+	core        *session.Session
+	remote      *remote.Client
+	router      *membership.Router
+	isConfirmed bool
+	sessions    []*protocolSession
+
+	directories *boundedMap[model.InodeID, knownDirectory]
+	// longNames has the names that do not fit their file handles.
+	longNames *boundedMap[fileHandle, string]
+
+	// redirectTimes is on clock.Now. Each key has only a location or only an inode.
+	redirectTimes   *boundedMap[model.FileRef, time.Duration]
+	unusedViewCount atomic.Uint32
+	// changeCount numbers the drafts, and failureCount counts their failed publications.
+	changeCount, failureCount atomic.Uint64
+
+	mutex    sync.Mutex
+	presence presence
+	openTable
+	hasReclaimed bool
+}
+
+func makeRandomID() uint64 {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // never fails
+	return binary.BigEndian.Uint64(random[:])
+}
+
+// getIncarnation identifies the state of c in file handles.
+func (c *client) getIncarnation() uint32 { return uint32(c.id) }
+
+// formatHostName returns the name under which status, locks and the audit log show the caller.
+func (c *compound) formatHostName() string {
+	name := "nfs-" + c.conn.address.String()
+	if credentials := c.call.Credentials; credentials != nil && hostLabelPattern.Match(credentials.MachineName) {
+		name += "-" + string(hostLabelPattern.Find(credentials.MachineName))
+	}
+	return name
+}
+
+// findClientByOwner requires s.mutex.
+func (s *Server) findClientByOwner(owner clientOwner, isConfirmed bool) *client {
+	for _, candidate := range s.clients {
+		if candidate.owner == owner && candidate.isConfirmed == isConfirmed {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// findClient returns the client with id, if the caller has its address.
+func (c *compound) findClient(id uint64) (*client, error) {
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	found := c.server.clients[id]
+	if found == nil || found.owner.address != c.conn.address {
+		return nil, statusError(nfsv4.NFS4ERR_STALE_CLIENTID)
+	}
+	return found, nil
+}
+
+func (c *compound) exchangeID(arguments *nfsv4.ExchangeId4args) error {
+	if arguments.EiaFlags&^requestFlags != 0 {
+		return errInvalid
+	}
+	if arguments.EiaStateProtect.GetSpaHow() != nfsv4.SP4_NONE { // The other kinds need Kerberos.
+		return statusError(nfsv4.NFS4ERR_ENCR_ALG_UNSUPP)
+	}
+	found, isConfirmed, err := c.registerClient(arguments)
+	if err != nil {
+		return err
+	}
+	found.creationMutex.Lock()
+	defer found.creationMutex.Unlock()
+	results := &nfsv4.ExchangeId4resok{
+		EirClientid: found.id, EirSequenceid: found.creationSequence + 1, EirFlags: nfsv4.EXCHGID4_FLAG_USE_NON_PNFS,
+		EirStateProtect: &nfsv4.StateProtect4R_SP4_NONE{},
+		EirServerOwner:  nfsv4.ServerOwner4{SoMajorId: []byte(serverName)}, EirServerScope: []byte(serverName),
+	}
+	if isConfirmed {
+		results.EirFlags |= nfsv4.EXCHGID4_FLAG_CONFIRMED_R
+	}
+	return c.appendResults(results)
+}
+
+// registerClient returns the confirmed client that arguments names, or else a new one.
+func (c *compound) registerClient(arguments *nfsv4.ExchangeId4args) (found *client, isConfirmed bool, err error) {
+	s, verifier := c.server, arguments.EiaClientowner.CoVerifier
+	owner := clientOwner{c.conn.address, string(arguments.EiaClientowner.CoOwnerid)}
+	isUpdate := arguments.EiaFlags&nfsv4.EXCHGID4_FLAG_UPD_CONFIRMED_REC_A != 0
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch confirmed := s.findClientByOwner(owner, true); {
+	case confirmed != nil && confirmed.verifier == verifier:
+		return confirmed, true, nil
+	case isUpdate && confirmed == nil:
+		return nil, false, statusError(nfsv4.NFS4ERR_NOENT)
+	case isUpdate:
+		return nil, false, statusError(nfsv4.NFS4ERR_NOT_SAME)
+	}
+	if unconfirmed := s.findClientByOwner(owner, false); unconfirmed != nil {
+		s.removeClient(unconfirmed)
+	}
+	if len(s.clients) >= maxClientCount || c.ctx.Err() != nil {
+		return nil, false, errDelay
+	}
+	found = &client{
+		server: s, id: makeRandomID(), owner: owner, verifier: verifier, hostName: c.formatHostName(),
+		export: c.conn.export, openTable: newOpenTable(),
+		directories:   newBoundedMap[model.InodeID, knownDirectory](maxKnownDirectoryCount),
+		redirectTimes: newBoundedMap[model.FileRef, time.Duration](maxRedirectCount),
+		longNames:     newBoundedMap[fileHandle, string](maxLongNameCount),
+	}
+	s.clients[found.id] = found
+	return found, false, nil
+}
+
+// confirmClient connects added to the gateways, and ends the state of the machine's previous boot. It requires
+// added.creationMutex.
+func (c *compound) confirmClient(added *client) error {
+	s := c.server
+	if s.Router.ShardCount() == 0 {
+		return errDelay
+	}
+	err := s.connectHost(c.ctx, added)
+	if err != nil {
+		s.logError("an NFS client cannot connect", added.hostName, err)
+		if remote.IsOutcomeUnknown(err) {
+			return errDelay
+		}
+		return statusError(nfsv4.NFS4ERR_SERVERFAULT)
+	}
+	clientGauge.Inc()
+	slog.Info("an NFS client has connected", "audit", true, "host", added.hostName, "prefix", added.export.prefix)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.clients[added.id] != added {
+		return statusError(nfsv4.NFS4ERR_STALE_CLIENTID)
+	}
+	if previous := s.findClientByOwner(added.owner, true); previous != nil {
+		s.removeClient(previous)
+	}
+	added.isConfirmed = true
+	return nil
+}
+
+// removeClient ends the lease of c without publishing anything, so its committed drafts become conflict copies. It
+// requires s.mutex.
+func (s *Server) removeClient(c *client) {
+	if s.clients[c.id] != c {
+		return
+	}
+	delete(s.clients, c.id)
+	for _, ended := range c.sessions {
+		delete(s.sessions, ended.id)
+	}
+	s.tasks.Go(func() {
+		c.creationMutex.Lock()
+		defer c.creationMutex.Unlock()
+		if c.core != nil {
+			c.core.Close()
+			c.router.Close()
+			clientGauge.Dec()
+		}
+	})
+}
+
+func (c *compound) destroyClient(id uint64) error {
+	found, err := c.findClient(id)
+	if err != nil {
+		return err
+	}
+	hasState := found.hasState()
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	if hasState || len(found.sessions) > 0 {
+		return statusError(nfsv4.NFS4ERR_CLIENTID_BUSY)
+	}
+	c.server.removeClient(found)
+	return nil
+}

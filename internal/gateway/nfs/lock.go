@@ -1,0 +1,308 @@
+package nfs
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+	"github.com/cespare/xxhash/v2"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// A client sends flock as a lock on every byte, and the server cannot tell it from that of fcntl. On a mount the two
+// kinds do not exclude each other. So a lock on every byte takes both, and excludes either kind on any host.
+
+// lockState is the locks of one owner through one open. The mutex of the openFile guards it.
+type lockState struct {
+	*state
+	owner  string
+	ranges model.Ranges[model.LockMode]
+	// flockMode is that of the flock that accompanies them.
+	flockMode model.LockMode
+	// grantSequence is the client.changeCount when the owner got its first range.
+	grantSequence uint64
+	// waiter is the owner's queued request, or nil.
+	waiter *lockWaiter
+}
+
+// parseLock returns the lock that a request names, without an owner.
+func parseLock(lockType nfsv4.NfsLockType4, offset, length uint64) (model.Lock, error) {
+	lock := model.Lock{Mode: model.LockExclusive, Start: offset, End: offset + length}
+	if lockType == nfsv4.READ_LT || lockType == nfsv4.READW_LT {
+		lock.Mode = model.LockShared
+	}
+	if length == math.MaxUint64 {
+		lock.End = model.LockEnd
+	}
+	if lock.End <= lock.Start {
+		return lock, errInvalid
+	}
+	return lock, nil
+}
+
+// makeOwnerID is the same on every gateway.
+func makeOwnerID(owner string) uint64 { return xxhash.Sum64String(owner) | 1 }
+
+// setLock changes the locks of l in the core. The client drops the cache of the locked view only, so no other advances.
+func (l *lockState) setLock(
+	file *session.File, caller session.Caller, lock model.Lock, interrupt <-chan struct{},
+) error {
+	lock.Owner = makeOwnerID(l.owner)
+	options := session.LockOptions{Interrupt: interrupt, CoversFile: func(*session.File) bool { return false }}
+	return file.SetLock(caller, lock, options)
+}
+
+func (l *lockState) getFile() *session.File { return l.open.files[0] }
+
+func makeFlock(mode model.LockMode) model.Lock {
+	return model.Lock{Flock: true, Mode: mode, End: model.LockEnd}
+}
+
+// acquireNewLock takes lock, of whose range l has no byte. If it fails, l has what it had. It reads no changing field.
+func (l *lockState) acquireNewLock(
+	file *session.File, caller session.Caller, lock model.Lock, interrupt <-chan struct{},
+) error {
+	err := l.setLock(file, caller, lock, interrupt)
+	if err != nil || !lock.IsEntire(lock.Mode) {
+		return err
+	}
+	err = l.setLock(file, caller, makeFlock(lock.Mode), interrupt)
+	if err != nil {
+		_ = l.setLock(file, caller, model.Lock{End: model.LockEnd}, nil) // The core repeats it after a timeout.
+	}
+	return err
+}
+
+// convertLock takes lock, which overlaps the ranges of l. It starts with the flock, because that can be undone.
+func (l *lockState) convertLock(caller session.Caller, lock model.Lock) (err error) {
+	if lock.IsEntire(lock.Mode) && lock.Mode > l.flockMode {
+		err = l.setLock(l.getFile(), caller, makeFlock(lock.Mode), nil)
+		if err != nil {
+			return err
+		}
+		l.flockMode = lock.Mode
+	}
+	return l.setLock(l.getFile(), caller, lock, nil)
+}
+
+// lowerFlock makes the flock of l no stronger than its weakest byte.
+func (l *lockState) lowerFlock(caller session.Caller) error {
+	mode, end := l.flockMode, uint64(0)
+	for _, held := range l.ranges {
+		if held.Start == end {
+			mode, end = min(mode, held.Value), held.End
+		}
+	}
+	if end != model.LockEnd {
+		mode = model.LockNone
+	}
+	if mode == l.flockMode {
+		return nil
+	}
+	l.flockMode = mode
+	return l.setLock(l.getFile(), caller, makeFlock(mode), nil)
+}
+
+// recordLock follows the grant or the unlock of lock.
+func (c *client) recordLock(l *lockState, lock model.Lock) {
+	if len(l.ranges) == 0 {
+		l.grantSequence = c.changeCount.Load()
+		c.setLockLease(l.state, c.remote.GetLease())
+	}
+	l.ranges.SetRange(model.Range[model.LockMode]{Start: lock.Start, End: lock.End, Value: lock.Mode}, nil)
+	if lock.IsEntire(lock.Mode) {
+		l.flockMode = max(l.flockMode, lock.Mode)
+	}
+	if len(l.ranges) == 0 {
+		c.setLockLease(l.state, nil)
+	}
+}
+
+// removeLockState leaves the ranges of l, if it has any, to the close of its open.
+func (c *client) removeLockState(l *lockState) {
+	c.cancelWaiter(l)
+	c.removeState(l.state)
+	l.open.locks = slices.DeleteFunc(l.open.locks, func(other *lockState) bool { return other == l })
+}
+
+// dropUnseenLockState removes l if the client has not been told its stateid, and so will never free it.
+func (c *client) dropUnseenLockState(l *lockState) {
+	if l.id.Seqid == 0 && l.waiter == nil {
+		c.removeLockState(l)
+	}
+}
+
+// findLocker returns the state of the owner that locker names, and adds it if necessary.
+func (c *compound) findLocker(locker nfsv4.Locker4) (*lockState, error) {
+	if known, isKnown := locker.(*nfsv4.Locker4_FALSE); isKnown {
+		return c.findLockState(known.LockOwner.LockStateid)
+	}
+	arguments := &locker.(*nfsv4.Locker4_TRUE).OpenOwner
+	open, err := c.findOpen(arguments.OpenStateid)
+	if err != nil {
+		return nil, err
+	}
+	for _, existing := range slices.Clone(open.locks) {
+		if existing.owner != string(arguments.LockOwner.Owner) {
+			continue
+		}
+		if !existing.isRevoked() {
+			return existing, nil
+		}
+		c.client.removeLockState(existing)
+	}
+	err = c.client.checkStateLimit()
+	if err != nil {
+		return nil, err
+	}
+	added := &lockState{owner: string(arguments.LockOwner.Owner)}
+	added.state = c.client.addState(&state{open: open, lock: added})
+	open.locks = append(open.locks, added)
+	return added, nil
+}
+
+func (c *compound) findLockState(id nfsv4.Stateid4) (*lockState, error) {
+	found, err := c.findFileState(id)
+	switch {
+	case err != nil:
+		return nil, err
+	case found.lock == nil:
+		return nil, errBadStateID
+	}
+	return found.lock, nil
+}
+
+func (c *compound) lockRange(arguments *nfsv4.Lock4args) error {
+	lock, err := parseLock(arguments.Locktype, arguments.Offset, arguments.Length)
+	err = cmp.Or(checkRegularKind(c.current.handle.kind), err)
+	if err != nil {
+		return err
+	}
+	defer c.client.unlockFile(c.client.lockFile(c.current.handle.inode))
+	l, err := c.findLocker(arguments.Locker)
+	if err != nil {
+		return err
+	}
+	defer c.client.dropUnseenLockState(l)
+	c.current.stat = nil
+	switch {
+	case arguments.Reclaim:
+		err = c.reclaimLock(l.open)
+	case lock.Mode == model.LockExclusive && !l.open.mode.hasWrite():
+		err = statusError(nfsv4.NFS4ERR_OPENMODE)
+	case l.open.view.file == nil:
+		err = errIO
+	default:
+		err = c.acquireLock(l, lock, arguments.Locktype == nfsv4.READW_LT || arguments.Locktype == nfsv4.WRITEW_LT)
+	}
+	if status.Is(err, status.WouldBlock) {
+		return c.denyLock(model.Lock{Mode: model.LockExclusive, Start: lock.Start, End: lock.End})
+	}
+	if err == nil {
+		c.advanceState(l.state)
+	}
+	return err
+}
+
+func (c *compound) acquireLock(l *lockState, lock model.Lock, isBlocking bool) error {
+	caller := c.user.getCaller()
+	err := c.client.checkReclaimedLocks(c.user.uid)
+	if err != nil {
+		return err
+	}
+	isNew := len(l.ranges.ListOverlaps(lock.Start, lock.End)) == 0
+	switch {
+	case l.waiter != nil && l.waiter.lock == lock:
+		err = l.pollWaiter()
+	case isNew:
+		c.client.cancelWaiter(l)
+		err = l.acquireNewLock(l.getFile(), caller, lock, nil)
+	default:
+		c.client.cancelWaiter(l)
+		err = l.convertLock(caller, lock)
+	}
+	if err == nil {
+		c.client.recordLock(l, lock)
+	} else if status.Is(err, status.WouldBlock) && isBlocking && l.waiter == nil {
+		c.client.startWaiter(l, caller, lock, isNew)
+	}
+	// After an error the flock is at most stronger than the ranges, which excludes no less.
+	c.convertError(l.lowerFlock(caller))
+	return err
+}
+
+// denyLock fails with conflict, whose owner the core does not know by name.
+func (c *compound) denyLock(conflict model.Lock) error {
+	denial := &nfsv4.Lock4denied{Offset: conflict.Start, Length: conflict.End - conflict.Start,
+		Locktype: nfsv4.WRITE_LT}
+	if conflict.End == model.LockEnd {
+		denial.Length = math.MaxUint64
+	}
+	if conflict.Mode == model.LockShared {
+		denial.Locktype = nfsv4.READ_LT
+	}
+	c.failureResults = denial
+	return statusError(nfsv4.NFS4ERR_DENIED)
+}
+
+func (c *compound) unlockRange(arguments *nfsv4.Locku4args) error {
+	lock, err := parseLock(arguments.Locktype, arguments.Offset, arguments.Length)
+	if err != nil {
+		return err
+	}
+	lock.Mode, c.current.stat = model.LockNone, nil
+	file := c.client.lockFile(c.current.handle.inode)
+	l, err := c.findLockState(arguments.LockStateid)
+	isExclusive := func(held model.Range[model.LockMode]) bool { return held.Value == model.LockExclusive }
+	if err == nil && slices.ContainsFunc(l.ranges.ListOverlaps(lock.Start, lock.End), isExclusive) {
+		grantSequence := l.grantSequence
+		c.client.unlockFile(file)
+		c.convertError(c.publishGuardedViews(grantSequence)) // The next write or close of that file reports an error.
+		file = c.client.lockFile(c.current.handle.inode)
+		l, err = c.findLockState(arguments.LockStateid)
+	}
+	defer c.client.unlockFile(file)
+	if err != nil {
+		return err
+	}
+	// The lock ends also if the publication fails, or goes on in the background.
+	err = l.setLock(l.getFile(), c.user.getCaller(), lock, nil)
+	c.client.recordLock(l, lock)
+	err = cmp.Or(err, l.lowerFlock(c.user.getCaller()))
+	if err == nil {
+		c.advanceState(l.state)
+	}
+	return err
+}
+
+func (c *compound) testRange(arguments *nfsv4.Lockt4args) error {
+	lock, err := parseLock(arguments.Locktype, arguments.Offset, arguments.Length)
+	err = cmp.Or(checkRegularKind(c.current.handle.kind), err)
+	if err != nil {
+		return err
+	}
+	var file *session.File
+	if v := c.client.findView(c.current.handle); v != nil && v.file != nil {
+		file = v.file
+	} else {
+		file, err = c.openNewest(readMode)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+	}
+	lock.Owner = makeOwnerID(string(arguments.Owner.Owner))
+	conflict, err := file.TestLock(c.user.getCaller(), lock)
+	if err == nil && conflict.Mode == model.LockNone && lock.IsEntire(lock.Mode) {
+		lock.Flock = true
+		conflict, err = file.TestLock(c.user.getCaller(), lock)
+	}
+	if err != nil || conflict.Mode == model.LockNone {
+		return err
+	}
+	return c.denyLock(conflict)
+}

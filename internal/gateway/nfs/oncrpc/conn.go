@@ -1,0 +1,193 @@
+// Package oncrpc owns ONC RPC (RFC 5531) over TCP: records, call headers and credentials, each with a size limit.
+// Either end of a connection can call the other, as the backchannel of NFSv4.1 requires.
+package oncrpc
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/rpcv2"
+)
+
+const (
+	// MaxConcurrentCalls bounds the handlers of one connection. Further calls wait in its socket.
+	MaxConcurrentCalls = 80
+	// writeTimeout frees the replies to a peer that has stopped reading.
+	writeTimeout    = time.Minute
+	readBufferBytes = 16 << 10
+)
+
+// Program is the service at one end of a connection.
+type Program struct {
+	Number, Version uint32
+	// Serve appends the results of call to reply. They are dropped unless it returns rpcv2.SUCCESS. If Serve is nil,
+	// each call is refused as unauthorized.
+	Serve func(call *Call, reply *Buffer) rpcv2.AcceptStat
+}
+
+// Conn is one end of a connection. It is safe for concurrent use.
+type Conn struct {
+	socket     net.Conn
+	done       chan struct{}
+	writeMutex sync.Mutex
+	lastCallID atomic.Uint32
+	// replies maps the id of each call in progress to a channel with room for its reply.
+	replies sync.Map
+}
+
+// NewConn returns a connection over socket, which works while Serve runs.
+func NewConn(socket net.Conn) *Conn { return &Conn{socket: socket, done: make(chan struct{})} }
+
+// IsClosed reports whether Serve has stopped reading.
+func (c *Conn) IsClosed() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// Serve answers calls until the socket fails or is closed, and returns the cause once their handlers have ended.
+func (c *Conn) Serve(program *Program) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer close(c.done)
+	defer c.socket.Close()
+	// A worker outlives its call, because a new goroutine would have to grow its stack again.
+	calls, workerCount := make(chan *Buffer), 0
+	defer close(calls)
+	reader := bufio.NewReaderSize(c.socket, readBufferBytes)
+	for {
+		record, err := c.readCall(reader)
+		if err != nil {
+			return err
+		}
+		select {
+		case calls <- record:
+			continue
+		default:
+		}
+		if workerCount < MaxConcurrentCalls {
+			workerCount++
+			workers.Go(func() {
+				for record := range calls {
+					c.answerCall(program, record)
+				}
+			})
+		}
+		calls <- record
+	}
+}
+
+// readCall returns the next call, and delivers the replies that precede it.
+func (c *Conn) readCall(reader io.Reader) (*Buffer, error) {
+	for {
+		record := takeBuffer()
+		err := ReadRecord(reader, record)
+		if err != nil {
+			return nil, err
+		}
+		input := Decoder{Bytes: record.Bytes}
+		callID, messageType := input.ReadUint32(), rpcv2.MsgType(input.ReadUint32())
+		switch {
+		case input.HasFailed || messageType != rpcv2.CALL && messageType != rpcv2.REPLY:
+			return nil, fmt.Errorf("%w: it is neither a call nor a reply", ErrMalformed)
+		case messageType == rpcv2.CALL:
+			return record, nil
+		}
+		waiter, isAwaited := c.replies.LoadAndDelete(callID)
+		if isAwaited {
+			waiter.(chan *Buffer) <- record
+		}
+	}
+}
+
+func (c *Conn) answerCall(program *Program, record *Buffer) {
+	reply := takeBuffer()
+	program.AnswerRecord(record.Bytes, reply)
+	record.release()
+	c.sendRecord(reply)
+}
+
+// AnswerRecord appends room for a record mark to reply, and then the answer to the call in record.
+func (p *Program) AnswerRecord(record []byte, reply *Buffer) {
+	input := Decoder{Bytes: record}
+	reply.AppendUint32(0, input.ReadUint32(), uint32(rpcv2.REPLY))
+	input.ReadUint32() // the message type
+	if p.Serve == nil {
+		reply.AppendUint32(uint32(rpcv2.MSG_DENIED), uint32(rpcv2.AUTH_ERROR), uint32(rpcv2.AUTH_TOOWEAK))
+		return
+	}
+	call := p.parseCall(input, reply)
+	if call == nil {
+		return
+	}
+	call.RecordBytes = len(record)
+	headerEnd := len(reply.Bytes)
+	appendAcceptance(reply, rpcv2.SUCCESS)
+	result := p.Serve(call, reply)
+	if result != rpcv2.SUCCESS {
+		reply.Bytes = reply.Bytes[:headerEnd]
+		appendAcceptance(reply, result)
+	}
+}
+
+// sendRecord takes over record, which starts with room for its mark. A failure closes the connection.
+func (c *Conn) sendRecord(record *Buffer) {
+	defer record.release()
+	record.SetUint32(0, lastFragmentFlag|uint32(len(record.Bytes)-markBytes))
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // If this fails, so does the write.
+	_, err := c.socket.Write(record.Bytes)
+	if err != nil {
+		c.socket.Close()
+	}
+}
+
+// Call sends one call with header and arguments, and decodes its reply into results.
+func (c *Conn) Call(ctx context.Context, header rpcv2.CallBody, arguments io.WriterTo, results io.ReaderFrom) error {
+	callID, record, received := c.lastCallID.Add(1), takeBuffer(), make(chan *Buffer, 1)
+	header.Rpcvers = protocolVersion
+	record.AppendUint32(0, callID, uint32(rpcv2.CALL))
+	for _, part := range []io.WriterTo{&header, arguments} {
+		_, err := part.WriteTo(record)
+		if err != nil {
+			return fmt.Errorf("encode a call of procedure %d: %w", header.Proc, err)
+		}
+	}
+	c.replies.Store(callID, received)
+	defer c.replies.Delete(callID)
+	c.sendRecord(record)
+	select {
+	case reply := <-received:
+		defer reply.release()
+		return decodeReply(&Decoder{Bytes: reply.Bytes}, results)
+	case <-c.done:
+		return net.ErrClosed
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func decodeReply(input *Decoder, results io.ReaderFrom) error {
+	input.ReadUint64() // the call id and the message type
+	if rpcv2.ReplyStat(input.ReadUint32()) != rpcv2.MSG_ACCEPTED {
+		return fmt.Errorf("the call was denied with reject_stat %d, detail %d", input.ReadUint32(), input.ReadUint32())
+	}
+	input.ReadUint32() // the flavor of the verifier
+	input.ReadOpaque(maxAuthBytes)
+	result := rpcv2.AcceptStat(input.ReadUint32())
+	if result != rpcv2.SUCCESS {
+		return fmt.Errorf("the call failed with accept_stat %d", result)
+	}
+	_, err := results.ReadFrom(input)
+	return err
+}

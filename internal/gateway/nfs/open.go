@@ -1,0 +1,353 @@
+package nfs
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/platform/status"
+)
+
+// maxCreateAttemptCount bounds the retries of an open whose name other hosts keep creating and removing.
+const maxCreateAttemptCount = 16
+
+// openState is the opens of one view by one owner, which on Linux is one user. The mutex of the openFile guards it.
+type openState struct {
+	*state
+	view  *view
+	owner string
+	uid   uint32
+	mode  openMode
+	// mayRead means that an OPEN for reading has passed the check of permissions. It needs no mutex.
+	mayRead atomic.Bool
+	// files has one File of the core, and another after an upgrade to writing. It is empty if the view is lost.
+	files []*session.File
+	// hasChanged means that the open has created the file or changed its content since the last publication.
+	hasChanged bool
+	locks      []*lockState
+	// hasLostLock means that it counts in client.lostLockCounts.
+	hasLostLock bool
+}
+
+// openCall is one OPEN.
+type openCall struct {
+	*compound
+	mode  openMode
+	owner string
+	// creation is nil unless the open may create the file.
+	creation    *attributeChange
+	isExclusive bool
+
+	results nfsv4.Open4resok
+}
+
+func (c *compound) openFile(arguments *nfsv4.Open4args) error {
+	call := &openCall{compound: c, mode: openMode(arguments.ShareAccess & 0xff), owner: string(arguments.Owner.Owner)}
+	switch {
+	case call.mode == 0 || call.mode > readWriteMode || arguments.ShareDeny > nfsv4.OPEN4_SHARE_DENY_BOTH:
+		return errInvalid
+	case arguments.ShareDeny != nfsv4.OPEN4_SHARE_DENY_NONE:
+		return errNotSupported // It could not exclude the opens of mounts, or of the clients of other gateways.
+	}
+	err := cmp.Or(call.parseCreation(arguments.Openhow), c.client.checkStateLimit())
+	if err != nil {
+		return err
+	}
+	call.results.Rflags = nfsv4.OPEN4_RESULT_LOCKTYPE_POSIX | nfsv4.OPEN4_RESULT_PRESERVE_UNLINKED |
+		nfsv4.OPEN4_RESULT_MAY_NOTIFY_LOCK
+	_, isReclaim := arguments.Claim.(*nfsv4.OpenClaim4_CLAIM_PREVIOUS)
+	if call.mode.hasWrite() && !isReclaim {
+		err = c.authorizeChange()
+	}
+	if err != nil {
+		return err
+	}
+	switch claim := arguments.Claim.(type) {
+	case *nfsv4.OpenClaim4_CLAIM_NULL:
+		return call.openName(claim.File)
+	case *nfsv4.OpenClaim4_CLAIM_FH:
+		return call.openHandle()
+	case *nfsv4.OpenClaim4_CLAIM_PREVIOUS:
+		return call.reclaimOpen()
+	}
+	return errNotSupported // The other claims concern delegations.
+}
+
+func (c *openCall) parseCreation(flag nfsv4.Openflag4) (err error) {
+	creation, creates := flag.(*nfsv4.Openflag4_OPEN4_CREATE)
+	if !creates {
+		return nil
+	}
+	// An exclusive create needs no stored verifier: its slot answers a repetition.
+	var attributes nfsv4.Fattr4
+	c.isExclusive = true
+	switch how := creation.How.(type) {
+	case *nfsv4.Createhow4_UNCHECKED4:
+		attributes, c.isExclusive = how.Createattrs, false
+	case *nfsv4.Createhow4_GUARDED4:
+		attributes = how.Createattrs
+	case *nfsv4.Createhow4_EXCLUSIVE4_1:
+		attributes = how.ChCreateboth.CvaAttrs
+	}
+	c.creation, err = parseAttributeChange(&attributes)
+	return err
+}
+
+func (c *openCall) truncates() bool {
+	return c.mode.hasWrite() && c.creation != nil && c.creation.size != nil && *c.creation.size == 0
+}
+
+func (c *openCall) makeLookupOptions() remote.LookupOptions {
+	intent := &remote.OpenIntent{IsWriter: c.mode.hasWrite(), IsTruncating: c.truncates(),
+		NeedsBytes: c.mode == readMode}
+	return remote.LookupOptions{NeedsContent: true, Open: intent}
+}
+
+func (c *openCall) makeOpenOptions() session.OpenOptions {
+	return session.OpenOptions{
+		Write: c.mode.hasWrite(), WriteOnly: c.mode == writeMode, Truncate: c.truncates(),
+		CheckAccess: func(attributes model.Attributes) error { return c.user.checkOpenAccess(attributes, c.mode) },
+	}
+}
+
+func (c *openCall) openName(name string) error {
+	location, err := c.resolveName(&c.current, name, model.AccessSearch)
+	if err != nil {
+		return err
+	}
+	// Linux takes equal values to mean that the file has existed.
+	c.results.Cinfo.Before = getChangeAttribute(c.current.stat)
+	c.results.Cinfo.After = c.results.Cinfo.Before
+	if c.isExclusive && c.authorizeDirectory(&c.current, model.AccessWrite) == nil {
+		return c.createFile(location)
+	}
+	for range maxCreateAttemptCount {
+		err = c.openExisting(location)
+		if status.Is(err, status.NotFound) && c.creation != nil {
+			err = c.createFile(location)
+		}
+		if c.isExclusive || !status.Is(err, status.AlreadyExists) {
+			return err
+		}
+	}
+	return errDelay
+}
+
+func (c *openCall) openExisting(location model.Location) error {
+	entry, err := c.client.core.LookupName(location, c.makeLookupOptions())
+	switch {
+	case err != nil:
+		return err
+	case c.isExclusive:
+		return statusError(nfsv4.NFS4ERR_EXIST)
+	case entry.Stat.Kind != model.KindFile:
+		return checkRegularKind(entry.Stat.Kind)
+	case c.truncates():
+		c.results.Attrset = listAttributes(nfsv4.FATTR4_SIZE).listWords()
+	}
+	file := c.client.lockFile(entry.Stat.Inode)
+	defer c.client.unlockFile(file)
+	if joined := file.findJoinedView(c.mode, c.truncates(), &entry.Snapshot.Stat); joined != nil {
+		return c.joinView(file, joined)
+	}
+	opened, err := c.openEntry(location, &entry)
+	if err != nil {
+		return err
+	}
+	handle := numberHandle(file.views, c.client.makeHandle(location, new(opened.GetStat())))
+	return c.finishOpen(file, &view{handle: handle, file: opened}, opened, c.truncates())
+}
+
+func (c *openCall) openEntry(location model.Location, entry *session.Entry) (*session.File, error) {
+	options := c.makeOpenOptions()
+	options.Entry = entry
+	if entry.HasExtents && !c.mode.hasWrite() {
+		options.Fallback = entry.Snapshot
+	}
+	return c.client.core.OpenFile(c.user.getCaller(), model.FileRef{Location: location, Inode: entry.Stat.Inode},
+		options)
+}
+
+func (c *openCall) createFile(location model.Location) error {
+	attributes, err := c.prepareCreation(c.creation, model.KindFile)
+	if err != nil {
+		return err
+	}
+	options := c.makeOpenOptions()
+	options.Exclusive = c.isExclusive
+	opened, err := c.client.core.CreateFile(c.user.getCaller(), location, attributes, options)
+	if err != nil {
+		return err
+	}
+	if size := c.creation.size; size != nil && *size > 0 {
+		err = opened.SetSize(c.user.getCaller(), *size)
+	}
+	if err != nil {
+		opened.Close()
+		return err
+	}
+	stat := opened.GetStat()
+	c.results.Cinfo, c.results.Attrset = c.recordEntryChange(&c.current, stat.ChangeTime), c.creation.listed.listWords()
+	file := c.client.lockFile(stat.Inode)
+	defer c.client.unlockFile(file)
+	handle := numberHandle(file.views, c.client.makeHandle(location, &stat))
+	return c.finishOpen(file, &view{handle: handle, file: opened}, opened, true)
+}
+
+// openHandle opens the current file handle if its name still has the file, and its view suits the open.
+func (c *openCall) openHandle() error {
+	handle := c.current.handle
+	if c.creation != nil {
+		return errInvalid
+	}
+	if handle.kind != model.KindFile {
+		return checkRegularKind(handle.kind)
+	}
+	location, entry, err := c.client.lookupHandle(handle, c.makeLookupOptions())
+	if isUnreachable(err) {
+		return c.client.redirectOpen(handle)
+	}
+	if err != nil {
+		return err
+	}
+	file, newest := c.client.lockFile(handle.inode), &entry.Snapshot.Stat
+	defer c.client.unlockFile(file)
+	// Only an open by name shows whether it truncates.
+	switch existing := findView(file.views, handle); {
+	case existing != nil && existing.accepts(c.mode, true, newest):
+		return c.joinView(file, existing)
+	case existing != nil, file.findJoinedView(c.mode, false, newest) != nil, getLineage(newest) != handle.lineage:
+		return c.client.redirectOpen(handle)
+	case c.mode.hasWrite() && handle.incarnation != c.client.getIncarnation():
+		// The client can be resuming a view whose committed writes have become a conflict copy.
+		return c.client.redirectOpen(handle)
+	}
+	opened, err := c.openEntry(location, &entry)
+	if err == nil && getLineage(new(opened.GetStat())) == handle.lineage {
+		return c.finishOpen(file, &view{handle: handle, file: opened}, opened, false)
+	}
+	if err == nil {
+		opened.Close()
+	} else if !remote.IsGone(err) {
+		return err
+	}
+	return c.client.redirectOpen(handle)
+}
+
+func (c *openCall) joinView(file *openFile, joined *view) error {
+	if !joined.getMode().hasWrite() {
+		c.client.refreshView(joined)
+	}
+	opened, err := joined.file.Reopen(c.user.getCaller(), c.makeOpenOptions())
+	if err != nil {
+		return err
+	}
+	return c.finishOpen(file, joined, opened, c.truncates())
+}
+
+// finishOpen adds opened, which is nil for a lost view, to the open of the owner, and appends the results.
+func (c *openCall) finishOpen(file *openFile, v *view, opened *session.File, hasChanged bool) error {
+	if len(v.opens) == 0 {
+		c.client.setViews(file, append(slices.Clip(file.views), v))
+	}
+	index := slices.IndexFunc(v.opens, func(other *openState) bool { return other.owner == c.owner })
+	if index < 0 {
+		added := &openState{view: v, owner: c.owner, uid: c.user.uid}
+		added.state = c.client.addState(&state{open: added})
+		index, v.opens = len(v.opens), append(v.opens, added)
+	}
+	open := v.opens[index]
+	open.addFile(opened, c.mode)
+	open.mode, open.hasChanged = open.mode|c.mode, open.hasChanged || hasChanged
+	open.mayRead.Store(open.mode.hasRead())
+	v.updateMode()
+	if c.truncates() {
+		c.client.recordRewrite(v, &c.user)
+	}
+	c.current = object{handle: v.handle}
+	c.advanceState(open.state)
+	_ = c.appendResults(&c.results.Cinfo) // A buffer does not fail.
+	c.reply.AppendUint32(c.results.Rflags)
+	makeBitmap(c.results.Attrset).appendTo(c.reply)
+	c.reply.AppendUint32(uint32(nfsv4.OPEN_DELEGATE_NONE))
+	return nil
+}
+
+// addFile keeps opened only if it adds something to the Files that o has.
+func (o *openState) addFile(opened *session.File, mode openMode) {
+	switch {
+	case opened == nil:
+	case len(o.files) == 0, len(o.files) == 1 && mode.hasWrite() && !o.mode.hasWrite():
+		o.files = append(o.files, opened)
+	default:
+		opened.Close()
+	}
+}
+
+func (c *client) setViews(file *openFile, views []*view) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	file.views = views
+}
+
+func (c *compound) downgradeOpen(arguments *nfsv4.OpenDowngrade4args) error {
+	defer c.client.unlockFile(c.client.lockFile(c.current.handle.inode))
+	open, err := c.findOpen(arguments.OpenStateid)
+	if err != nil {
+		return err
+	}
+	mode := openMode(arguments.ShareAccess & 0xff)
+	if mode == 0 || mode&^open.mode != 0 || arguments.ShareDeny != nfsv4.OPEN4_SHARE_DENY_NONE {
+		return errInvalid
+	}
+	// The downgrade stands in any case, because the descriptor is closed. The CLOSE repeats a failed publication.
+	c.convertError(c.lowerMode(open, mode))
+	c.advanceState(open.state)
+	return nil
+}
+
+// lowerMode follows the close of a descriptor. It publishes what the open has changed, or what the last writer leaves.
+func (c *compound) lowerMode(open *openState, mode openMode) error {
+	v, wasWriter := open.view, open.mode.hasWrite()
+	open.mode = mode
+	v.updateMode()
+	if v.file == nil || !open.hasChanged && (!wasWriter || v.getMode().hasWrite()) {
+		return nil
+	}
+	err := c.publishView(v)
+	open.hasChanged = err != nil
+	return err
+}
+
+// closeFile ends the open also if it fails. The core then goes on trying, or keeps the changes as a conflict copy.
+func (c *compound) closeFile(id nfsv4.Stateid4) error {
+	file := c.client.lockFile(c.current.handle.inode)
+	defer c.client.unlockFile(file)
+	open, err := c.findOpen(id)
+	if err != nil {
+		return err
+	}
+	err = c.lowerMode(open, 0)
+	for len(open.locks) > 0 {
+		c.client.removeLockState(open.locks[0])
+	}
+	for _, opened := range open.files {
+		opened.Close()
+	}
+	c.client.removeState(open.state)
+	c.client.setLostLock(open, false)
+	v := open.view
+	v.opens = slices.DeleteFunc(v.opens, func(other *openState) bool { return other == open })
+	if len(v.opens) == 0 {
+		c.client.setCommitted(v, false)
+		c.client.setViews(file,
+			slices.DeleteFunc(slices.Clone(file.views), func(other *view) bool { return other == v }))
+	}
+	c.current.stat, c.current.stateID = nil, &invalidStateID
+	return cmp.Or(err, c.appendResults(&invalidStateID))
+}

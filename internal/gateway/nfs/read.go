@@ -1,0 +1,73 @@
+package nfs
+
+import (
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"duplexfs.dev/duplexfs/internal/client/session"
+)
+
+// readHeaderBytes is the size of the results of a READ without its data.
+const readHeaderBytes = 8
+
+func (c *compound) readFile(arguments *nfsv4.Read4args) error {
+	err := checkRegularKind(c.current.handle.kind)
+	if err != nil {
+		return err
+	}
+	if isAnonymous(arguments.Stateid) {
+		return c.readWithoutOpen(arguments)
+	}
+	found, err := c.findFileState(arguments.Stateid)
+	if err != nil {
+		return err
+	}
+	// A client fills partly written pages through a write-only open, whose user need not be permitted to read.
+	v := found.open.view
+	if v.file != nil && !found.open.mayRead.Load() {
+		err = c.user.checkOpenAccess(v.file.GetStat().Attributes, readMode)
+	}
+	if err != nil {
+		return err
+	}
+	return c.appendContent(v.file, arguments)
+}
+
+func (c *compound) readWithoutOpen(arguments *nfsv4.Read4args) error {
+	if v := c.client.findView(c.current.handle); v != nil && v.file != nil {
+		err := c.user.checkOpenAccess(v.file.GetStat().Attributes, readMode)
+		if err != nil {
+			return err
+		}
+		return c.appendContent(v.file, arguments)
+	}
+	opened, err := c.openLineage()
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	return c.appendContent(opened, arguments)
+}
+
+// appendContent reads straight into the reply. file is nil for a lost view.
+func (c *compound) appendContent(file *session.File, arguments *nfsv4.Read4args) error {
+	if file == nil {
+		return errIO
+	}
+	size := file.GetStat().Size
+	offset := min(arguments.Offset, size)
+	byteCount := int(min(uint64(arguments.Count), maxTransferBytes, size-offset))
+	err := c.checkReplySize(readHeaderBytes + byteCount)
+	if err != nil {
+		return err
+	}
+	header := len(c.reply.Bytes)
+	c.reply.AppendUint32(0, 0)
+	readCount, err := file.ReadPages(c.user.getCaller(), c.reply.Extend(byteCount), offset)
+	c.reply.Bytes = c.reply.Bytes[:header+readHeaderBytes+readCount]
+	if readCount < byteCount || offset+uint64(readCount) == size {
+		c.reply.SetUint32(header, 1)
+	}
+	c.reply.SetUint32(header+4, uint32(readCount))
+	c.reply.AppendPadding()
+	return err
+}

@@ -1,0 +1,191 @@
+// Package nfs owns the gateway's NFSv4.1 server (RFC 8881), a front end of the client core. Each NFS client is one
+// session.Session with its own lease, and connects to the gateways as a host with the limits of its export.
+//
+// A client caches the pages of a file by its file handle, so each content that the host has open, a view, has a
+// handle of its own: see views.go.
+//
+// The mutexes are taken in this order: that of an openFile, which is held during I/O, then that of the Server or of a
+// client, which are not.
+package nfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/rpcv2"
+	"golang.org/x/time/rate"
+
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/gateway/nfs/oncrpc"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
+)
+
+const (
+	programNumber, programVersion    = 100003, 4
+	procedureNull, procedureCompound = 0, 1
+
+	maxConnectionCount = 8192
+	// maxRefusedConnectionCount bounds those of unlisted addresses, which last for refusalTimeout.
+	maxRefusedConnectionCount = 16
+	refusalTimeout            = 2 * time.Second
+	acceptRetryDelay          = 100 * time.Millisecond
+
+	// callTimeout is how long an operation waits for the gateways, as on a mount.
+	callTimeout = time.Minute
+	// cacheBytesPerClient serves read-ahead. The gateway and the client both have larger caches.
+	cacheBytesPerClient = 16 << 20
+)
+
+// Gateway is what the server needs of its process.
+type Gateway struct {
+	// Router has the credentials of a node.
+	Router         *membership.Router
+	AwaitClusterID func(context.Context) (uint64, error)
+	LeaseDuration  time.Duration
+}
+
+// Server is the NFS service of one gateway.
+type Server struct {
+	exports  []*export
+	listener net.Listener
+	Gateway
+	// cookieNames has the entries that listings have returned.
+	cookieNames *boundedMap[cookieKey, string]
+	tasks       sync.WaitGroup
+	errorLog    rate.Sometimes
+
+	mutex    sync.Mutex
+	clients  map[uint64]*client
+	sessions map[sessionID]*protocolSession
+}
+
+// connection is one TCP connection of a client.
+type connection struct {
+	*oncrpc.Conn
+	address netip.Addr
+	export  *export
+}
+
+// NewServer listens, and returns nil if config has no export.
+func NewServer(config Config, gateway Gateway) (*Server, error) {
+	exports, err := parseExports(config.Exports)
+	if len(exports) == 0 {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("--nfs-listen: %w", err)
+	}
+	registerMetrics()
+	return &Server{
+		exports: exports, listener: listener, Gateway: gateway,
+		cookieNames: newBoundedMap[cookieKey, string](maxCookieCount), errorLog: rate.Sometimes{Interval: time.Second},
+		clients: map[uint64]*client{}, sessions: map[sessionID]*protocolSession{},
+	}, nil
+}
+
+// Run serves until ctx ends, and then ends the lease of each client.
+func (s *Server) Run(ctx context.Context) {
+	defer s.tasks.Wait()
+	defer context.AfterFunc(ctx, func() { s.listener.Close() })()
+	s.tasks.Go(func() { s.watchClients(ctx) })
+	acceptedTokens := make(chan struct{}, maxConnectionCount)
+	refusedTokens := make(chan struct{}, maxRefusedConnectionCount)
+	for ctx.Err() == nil {
+		socket, err := s.listener.Accept()
+		if err != nil {
+			_ = clock.Sleep(ctx, acceptRetryDelay)
+			continue
+		}
+		peer := socket.RemoteAddr().(*net.TCPAddr).AddrPort()
+		peer = netip.AddrPortFrom(peer.Addr().Unmap().WithZone(""), peer.Port())
+		conn, tokens := &connection{Conn: oncrpc.NewConn(socket), address: peer.Addr()}, acceptedTokens
+		conn.export, err = selectExport(s.exports, peer)
+		if err != nil {
+			// An answer makes mount fail with a clear error. It would retry a closed connection.
+			s.logError("refused an NFS connection", peer.String(), err)
+			tokens, _ = refusedTokens, socket.SetDeadline(time.Now().Add(refusalTimeout))
+		}
+		select {
+		case tokens <- struct{}{}:
+			s.tasks.Go(func() {
+				defer context.AfterFunc(ctx, func() { socket.Close() })()
+				s.serveConnection(ctx, conn)
+				<-tokens
+			})
+		default:
+			socket.Close()
+		}
+	}
+}
+
+func (s *Server) serveConnection(ctx context.Context, conn *connection) {
+	err := conn.Serve(s.newProgram(ctx, conn))
+	if errors.Is(err, oncrpc.ErrMalformed) {
+		s.logError("closed an NFS connection", conn.address.String(), err)
+	}
+}
+
+func (s *Server) newProgram(ctx context.Context, conn *connection) *oncrpc.Program {
+	program := &oncrpc.Program{Number: programNumber, Version: programVersion}
+	if conn.export == nil {
+		return program
+	}
+	program.Serve = func(call *oncrpc.Call, reply *oncrpc.Buffer) rpcv2.AcceptStat {
+		switch call.Procedure {
+		case procedureNull:
+			return rpcv2.SUCCESS
+		case procedureCompound:
+			user := conn.export.mapUser(call.Credentials)
+			return (&compound{ctx: ctx, server: s, conn: conn, call: call, reply: reply, user: user}).run()
+		}
+		return rpcv2.PROC_UNAVAIL
+	}
+	return program
+}
+
+func (s *Server) logError(message, peer string, err error) {
+	s.errorLog.Do(func() { slog.Warn(message, "client", peer, "error", err) })
+}
+
+// connectHost gives c its core, which acts as a host with the limits of the export.
+func (s *Server) connectHost(ctx context.Context, c *client) (err error) {
+	clusterCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	c.clusterID, err = s.AwaitClusterID(clusterCtx)
+	if err != nil {
+		return err
+	}
+	credentials, err := s.Router.Credentials().Delegate(pki.Identity{
+		Role: pki.RoleHost, Name: c.hostName,
+		Prefix: c.export.prefix, ReadOnly: c.export.isReadOnly, RootSquash: !c.export.trustsRoot,
+	})
+	if err != nil {
+		return err
+	}
+	mux := rpc.NewMux()
+	router := membership.NewRouter(nil, credentials, mux)
+	router.OfferTopology(s.Router.Topology())
+	config := session.Config{
+		Config:     remote.Config{Timeout: callTimeout, CacheBytes: cacheBytesPerClient, AwaitHost: c.awaitPresence},
+		KeepsViews: true,
+	}
+	core, err := session.Connect(ctx, router, mux, config, frontEnd{})
+	if err != nil {
+		router.Close()
+		return err
+	}
+	c.core, c.remote, c.router = core, core.Remote(), router
+	c.remote.SetDirectoryObserver(c)
+	return nil
+}

@@ -1,0 +1,203 @@
+package nfs
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// A client has one page cache for each file handle, and opens a file by the handle that it has cached for the name.
+// So opens that must not see the same bytes need different handles:
+//
+//  1. Each view has its own handle. view.accepts says which opens share one.
+//  2. An OPEN by a handle that does not suit it fails with NFS4ERR_STALE. Linux then forgets that handle for the name,
+//     but not for its descriptors, and sends an OPEN by name, whose reply has the right one.
+//  3. Another process can bring a handle back in between, and Linux retries only so often. So for redirectDuration
+//     each LOOKUP of that name returns an unused handle, which makes the last retry go by name too.
+
+const (
+	redirectDuration = time.Second
+	maxRedirectCount = 4096
+	// unusedViewFlag marks the view numbers of rule 3. The others are small, and reused so that caches stay valid.
+	unusedViewFlag = 1 << 31
+)
+
+// openMode is the share access of an open, or of all opens of a view.
+type openMode uint32
+
+const (
+	readMode      openMode = nfsv4.OPEN4_SHARE_ACCESS_READ
+	writeMode     openMode = nfsv4.OPEN4_SHARE_ACCESS_WRITE
+	readWriteMode          = readMode | writeMode
+)
+
+func (m openMode) hasRead() bool { return m&readMode != 0 }
+
+func (m openMode) hasWrite() bool { return m&writeMode != 0 }
+
+// openFile has the views of one inode. Its mutex serializes their opens, changes, closes and locks.
+type openFile struct {
+	mutex sync.Mutex
+	inode model.InodeID
+	// useCount is the number of callers that hold or await mutex. The mutex of the client guards it.
+	useCount int
+	// views is replaced under both mutexes, and never changed.
+	views []*view
+}
+
+// view is one content of a file that the host has open: one handle of the core.
+type view struct {
+	handle fileHandle
+	// file reaches that handle, also once it is closed. It is nil if the content was lost with the state of the client.
+	file *session.File
+	// mode is the openMode of its opens: readWriteMode only if one of them has that.
+	mode atomic.Uint32
+	// The mutex of the openFile guards these.
+	opens []*openState
+	draft draft
+}
+
+func (v *view) getMode() openMode { return openMode(v.mode.Load()) }
+
+func (v *view) updateMode() {
+	var mode openMode
+	for _, open := range v.opens {
+		mode = max(mode, open.mode)
+	}
+	v.mode.Store(uint32(mode))
+}
+
+// accepts reports whether an open with mode joins v, when the file has newest. It requires the mutex of the openFile.
+func (v *view) accepts(mode openMode, truncates bool, newest *model.Stat) bool {
+	if v.file == nil || !v.file.CanJoin(newest) {
+		return false
+	}
+	revision, isNeverSaved := v.file.GetStat().Revision, newest.Revision == 0
+	switch {
+	case mode == readMode:
+		return isNeverSaved || !v.getMode().hasWrite() && !v.file.GetStatus().IsDirty && newest.AppendBase <= revision
+	case mode == readWriteMode && v.getMode() == readWriteMode:
+		return true // SQLite needs the connections of a process to share their cache and their locks.
+	}
+	// The appenders of one host must agree on the size. A rewrite is shared with none.
+	return v.getMode().hasWrite() && !truncates && revision >= newest.Revision && (isNeverSaved || !v.isRewriting())
+}
+
+// findJoinedView returns the view that an open joins, or nil. It prefers one with writers.
+func (f *openFile) findJoinedView(mode openMode, truncates bool, newest *model.Stat) (joined *view) {
+	for _, candidate := range f.views {
+		if candidate.accepts(mode, truncates, newest) && (joined == nil || candidate.getMode() >= joined.getMode()) {
+			joined = candidate
+		}
+	}
+	return joined
+}
+
+func findView(views []*view, handle fileHandle) *view {
+	for _, candidate := range views {
+		if candidate.handle == handle {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// numberHandle returns handle with the least view number that none of views has.
+func numberHandle(views []*view, handle fileHandle) fileHandle {
+	for findView(views, handle) != nil {
+		handle.viewNumber++
+	}
+	return handle
+}
+
+// lockFile returns the openFile of inode with its mutex, which unlockFile releases.
+func (c *client) lockFile(inode model.InodeID) *openFile {
+	c.mutex.Lock()
+	file := c.files[inode]
+	if file == nil {
+		file = &openFile{inode: inode}
+		c.files[inode] = file
+	}
+	file.useCount++
+	c.mutex.Unlock()
+	file.mutex.Lock()
+	return file
+}
+
+func (c *client) unlockFile(file *openFile) {
+	file.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	file.useCount--
+	if file.useCount == 0 && len(file.views) == 0 {
+		delete(c.files, file.inode)
+	}
+}
+
+func (c *client) listViews(inode model.InodeID) []*view {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if file := c.files[inode]; file != nil {
+		return file.views
+	}
+	return nil
+}
+
+func (c *client) findView(handle fileHandle) *view {
+	return findView(c.listViews(handle.inode), handle)
+}
+
+// refreshView learns the attributes of the file of v, and lets readers follow its appends. A client with a writer
+// would not notice that its last page has grown.
+func (c *client) refreshView(v *view) {
+	if v.getMode().hasWrite() {
+		_, _ = c.core.GetStat(v.file.GetFileRef()) // The content of v needs no gateway.
+	} else {
+		_ = v.file.Refresh(session.Caller{}) // never fails
+	}
+}
+
+// redirectOpen refuses an open by handle, and starts the period of rule 3.
+func (c *client) redirectOpen(handle fileHandle) error {
+	// The name can have another inode now, and the inode another name.
+	c.redirectTimes.setValue(model.FileRef{Location: handle.location}, clock.Now())
+	c.redirectTimes.setValue(model.FileRef{Inode: handle.inode}, clock.Now())
+	return errStale
+}
+
+func (c *client) isRedirected(handle fileHandle) bool {
+	return slices.ContainsFunc([]model.FileRef{{Location: handle.location}, {Inode: handle.inode}},
+		func(key model.FileRef) bool {
+			redirectTime, isFound := c.redirectTimes.findValue(key)
+			return isFound && clock.Now()-redirectTime < redirectDuration
+		})
+}
+
+// selectLookupHandle returns the handle for a LOOKUP of the file with newest, whose first handle is plain. If that is
+// the handle of a view, it also returns its content.
+func (c *client) selectLookupHandle(plain fileHandle, newest *model.Stat) (fileHandle, *session.File) {
+	if plain.kind == model.KindFile && c.isRedirected(plain) {
+		plain.viewNumber = unusedViewFlag | c.unusedViewCount.Add(1)
+		return plain, nil
+	}
+	views := c.listViews(plain.inode)
+	var shown *view
+	for _, candidate := range views {
+		isCurrent := candidate.file != nil && candidate.file.CanJoin(newest) &&
+			candidate.file.GetStat().Revision >= newest.Revision
+		if isCurrent && (shown == nil || candidate.getMode() >= shown.getMode()) {
+			shown = candidate
+		}
+	}
+	if shown != nil {
+		return shown.handle, shown.file
+	}
+	return numberHandle(views, plain), nil
+}

@@ -1,0 +1,107 @@
+package nfsguest
+
+import (
+	"io"
+	"net"
+	"sync"
+)
+
+// Link is the TCP proxy between one mount and a server. It stands for the network, or for a load balancer.
+type Link struct {
+	listener net.Listener
+
+	mutex   sync.Mutex
+	target  string
+	sockets map[net.Conn]struct{}
+	// resumed is closed unless the link is paused.
+	resumed chan struct{}
+}
+
+func newLink(target string) (*Link, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	link := &Link{listener: listener, target: target, sockets: map[net.Conn]struct{}{}, resumed: make(chan struct{})}
+	close(link.resumed)
+	go func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go link.forwardConnection(client)
+		}
+	}()
+	return link, nil
+}
+
+// Pause holds all bytes until Resume. To the server, the host is then like one that is stopped.
+func (l *Link) Pause() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.resumed = make(chan struct{})
+}
+
+// Resume follows Pause.
+func (l *Link) Resume() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	select {
+	case <-l.resumed:
+	default:
+		close(l.resumed)
+	}
+}
+
+// SetTarget closes the connections, and leads the next ones to target. With "" they lead nowhere.
+func (l *Link) SetTarget(target string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.target = target
+	for socket := range l.sockets {
+		socket.Close()
+	}
+	clear(l.sockets)
+}
+
+func (l *Link) close() {
+	l.listener.Close()
+	l.SetTarget("")
+	l.Resume()
+}
+
+func (l *Link) forwardConnection(client net.Conn) {
+	defer client.Close()
+	l.mutex.Lock()
+	target := l.target
+	l.sockets[client] = struct{}{}
+	l.mutex.Unlock()
+	if target == "" {
+		return
+	}
+	server, err := net.Dial("tcp", target)
+	if err != nil {
+		return
+	}
+	defer server.Close()
+	go func() {
+		_, _ = io.Copy(pausedWriter{l, client}, server) // Any error ends the connection.
+		client.Close()
+	}()
+	_, _ = io.Copy(pausedWriter{l, server}, client)
+}
+
+// pausedWriter waits while its link is paused.
+type pausedWriter struct {
+	link   *Link
+	socket net.Conn
+}
+
+func (w pausedWriter) Write(data []byte) (int, error) {
+	w.link.mutex.Lock()
+	resumed := w.link.resumed
+	w.link.mutex.Unlock()
+	<-resumed
+	return w.socket.Write(data)
+}

@@ -1,0 +1,65 @@
+package nfs
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// lockHolderSource leaves a lock, a guarded file with committed and cached writes, and a temporary file.
+const lockHolderSource = `
+	set_user(1000)
+	lock, data = os.open("lock", os.O_RDWR), os.open("data", os.O_RDWR)
+	fcntl.flock(lock, fcntl.LOCK_EX)
+	write_file("temporary", "stale")
+	os.write(data, b"committed")
+	os.fsync(data)
+	os.write(data, b" cached")`
+
+// fencedHolderSource expects the process of lockHolderSource to have lost its lock.
+const fencedHolderSource = `
+	assert_equal(get_errno(os.rename, "temporary", "data"), "EIO")
+	assert_equal(get_errno(os.fsync, data), "EIO")
+	assert_equal(get_errno(write_file, "data", "stale"), "EIO")
+	get_errno(os.close, data)
+	assert_equal(get_errno(os.unlink, "data"), "EIO")`
+
+func TestSilentHostsLoseTheirLeases(t *testing.T) {
+	f := newFixture(t)
+	for _, name := range []string{"lock", "data", "report"} {
+		f.writeFile(name, "old")
+	}
+	holder, writer := f.mountHost(0), f.mountHost(1)
+	otherUser := holder.startProcess()
+	holder.runSource(lockHolderSource)
+	writer.runSource(`
+		report, created = os.open("report", os.O_WRONLY | os.O_TRUNC), os.open("created", os.O_WRONLY | os.O_CREAT)
+		for descriptor in report, created:
+			os.write(descriptor, b"first half")
+		os.fsync(report)`)
+	holder.Pause()
+	writer.Pause()
+	require.NoError(t, unix.Flock(int(f.openFile("lock").Fd()), unix.LOCK_EX))
+	f.writeFile("data", "successor")
+	f.waitForConflictCopy("committed")
+	f.waitForConflictCopy("first half")
+	f.requireContent("report", "old")
+	holder.Resume()
+	writer.Resume()
+
+	holder.runSource(fencedHolderSource)
+	otherUser.runSource(`write_file("unrelated", "saved")`)
+	holder.runSource(`
+		get_errno(os.close, lock)
+		os.unlink("temporary")`)
+	f.requireContent("data", "successor")
+
+	// A host that held no lock loses no write.
+	writer.runSource(`
+		for descriptor in report, created:
+			os.write(descriptor, b", second half")
+			os.close(descriptor)`)
+	f.requireContent("report", "first half, second half")
+	f.requireContent("created", "first half, second half")
+}
