@@ -81,13 +81,13 @@ type Ticket struct {
 	// Renewal goes in the request.
 	Renewal
 
-	// IsRenewalDue means that a lookup should also carry the renewals for the other shards of its gateway.
-	IsRenewalDue bool
 	// SendTime is on clock.Now.
 	SendTime time.Duration
 
 	location    model.Location
 	recallCount uint64
+	// isRenewalDue means that a lookup should also carry the renewals for the other shards of its gateway.
+	isRenewalDue bool
 }
 
 // NewCache returns a cache of at most capacity directories.
@@ -161,7 +161,7 @@ func (c *Cache) BeginLookup(location model.Location) Ticket {
 	defer c.mutex.Unlock()
 	lease := c.getLease(shard)
 	return Ticket{
-		Renewal: Renewal{shard, lease.version}, IsRenewalDue: now-lease.renewalTime >= minRenewalInterval,
+		Renewal: Renewal{shard, lease.version}, isRenewalDue: now-lease.renewalTime >= minRenewalInterval,
 		SendTime: now, location: location, recallCount: lease.recallCount,
 	}
 }

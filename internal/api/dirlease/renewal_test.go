@@ -10,15 +10,13 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
-func selectAll(statemachine.ShardID) bool { return true }
-
 // beginRound begins the renewals of the next periodic round.
 func beginRound(cache *Cache) []Ticket {
 	for _, lease := range cache.shards {
 		lease.renewalTime -= minRenewalInterval
 	}
 	cache.EndRound()
-	return cache.BeginRenewals(selectAll)
+	return cache.BeginRenewals(SelectAll)
 }
 
 func (f *fixture) renewWithoutLookup() (renewalCount int) {

@@ -142,6 +142,9 @@ func Connect(
 		renewalRequest: make(chan struct{}, 1),
 		prefetchSlots:  make(chan struct{}, maxPrefetchCount),
 	}
+	c.directoryRenewals.Rounds = dirlease.Rounds{
+		Cache: c.directories, GetLeader: router.GetLeader, Send: c.sendRenewals,
+	}
 	registerMetrics()
 	c.pageCalls.SetLimit(maxPageCallCount)
 	rpc.Handle(mux, mountrpc.RecallDirectory, pki.RoleNode, c.recallDirectory)

@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,15 +18,10 @@ import (
 //   - A caller that meets an expired lease starts a round of one call per gateway, and waits for its own.
 //   - While a host is active, periodic rounds spare it that wait at distant gateways. At a near one it costs less.
 
-const directoryRenewalInterval = dirlease.Duration * 6 / 10
-
 type directoryRenewals struct {
+	dirlease.Rounds
 	// isUsed means that the cache was used in the current interval. isPeriodic means that the rounds are running.
 	isUsed, isPeriodic atomic.Bool
-
-	mutex sync.Mutex
-	// replies has a channel for each shard, which is closed once the latest call that renews its lease has ended.
-	replies map[statemachine.ShardID]chan struct{}
 }
 
 // GetLeasedDirectory returns the cached directory at location and how long it stays valid without
@@ -45,7 +39,7 @@ func (c *Client) FindLeasedDirectory(location model.Location) (model.Stat, bool)
 	stat, _, isTrusted := c.directories.Lookup(location)
 	c.recordDirectoryUse()
 	if !isTrusted && stat.Inode != 0 {
-		c.awaitRenewal(location.Directory.Home())
+		c.directoryRenewals.AwaitRenewal(c.ctx, location.Directory.Home())
 		stat, _, isTrusted = c.directories.Get(location)
 	}
 	return stat, isTrusted
@@ -56,7 +50,7 @@ func (c *Client) recordDirectoryUse() {
 	r := &c.directoryRenewals
 	r.isUsed.Store(true)
 	if !r.isPeriodic.Load() && r.isPeriodic.CompareAndSwap(false, true) {
-		go clock.Repeat(c.ctx, directoryRenewalInterval, c.runPeriodicRound)
+		go clock.Repeat(c.ctx, dirlease.RoundInterval, c.runPeriodicRound)
 	}
 }
 
@@ -68,81 +62,19 @@ func (c *Client) runPeriodicRound() (hasNextRound bool) {
 	}
 	c.recordUsedDirectories(c.directories.EndRound())
 	now := clock.Now()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	c.startRenewalRound(func(shard statemachine.ShardID) bool {
-		return !c.roundTrip.isNear(c.router.GetLeader(shard), now)
-	})
+	r.StartRound(func(shard statemachine.ShardID) bool { return !c.roundTrip.isNear(c.router.GetLeader(shard), now) })
 	return true
 }
 
-// awaitRenewal makes one attempt to renew the lease on shard, and those of the other shards in parallel.
-func (c *Client) awaitRenewal(shard statemachine.ShardID) {
-	r := &c.directoryRenewals
-	r.mutex.Lock()
-	c.startRenewalRound(func(statemachine.ShardID) bool { return true })
-	reply := r.replies[shard]
-	r.mutex.Unlock()
-	if reply != nil {
-		<-reply
-	}
-}
-
-// startRenewalRound requires directoryRenewals.mutex.
-func (c *Client) startRenewalRound(isSelected func(statemachine.ShardID) bool) {
-	r := &c.directoryRenewals
-	ticketsByNode := map[membership.NodeID][]dirlease.Ticket{}
-	for _, ticket := range c.directories.BeginRenewals(isSelected) {
-		node := c.router.GetLeader(ticket.Shard)
-		ticketsByNode[node] = append(ticketsByNode[node], ticket)
-	}
-	if r.replies == nil {
-		r.replies = map[statemachine.ShardID]chan struct{}{}
-	}
-	for node, tickets := range ticketsByNode {
-		reply := make(chan struct{})
-		for _, ticket := range tickets {
-			r.replies[ticket.Shard] = reply
-		}
-		go func() { // A gateway answers without waiting, and a call to a silent one fails after about a second.
-			defer close(reply)
-			c.renewDirectories(node, tickets)
-		}()
-	}
-}
-
-// renewDirectories makes one attempt. The next lookup on a shard finds its new leader, and reports any error.
-func (c *Client) renewDirectories(node membership.NodeID, tickets []dirlease.Ticket) {
-	request := &dirlease.RenewalRequest{Renewals: listRenewals(tickets)}
+func (c *Client) sendRenewals(
+	node membership.NodeID, request *dirlease.RenewalRequest,
+) (*dirlease.RenewalReply, error) {
+	sendTime := clock.Now()
 	reply, err := membership.CallNode(c.NewCallContext(), c.router, node, mountrpc.RenewDirectories, request)
 	if err == nil {
-		c.roundTrip.addSample(clock.Now() - tickets[0].SendTime)
-		c.finishRenewals(tickets, reply.Grants)
+		now := clock.Now()
+		c.roundTrip.addSample(now - sendTime)
+		c.roundTrip.recordReply(node, sendTime, now)
 	}
-}
-
-// beginAttachedRenewals returns the renewals that travel with the lookup of ticket.
-func (c *Client) beginAttachedRenewals(ticket dirlease.Ticket) []dirlease.Ticket {
-	if !ticket.IsRenewalDue {
-		return nil
-	}
-	node := c.router.GetLeader(ticket.Shard)
-	return c.directories.BeginRenewals(func(shard statemachine.ShardID) bool {
-		return c.router.GetLeader(shard) == node
-	})
-}
-
-func listRenewals(tickets []dirlease.Ticket) (renewals []dirlease.Renewal) {
-	for _, ticket := range tickets {
-		renewals = append(renewals, ticket.Renewal)
-	}
-	return renewals
-}
-
-func (c *Client) finishRenewals(tickets []dirlease.Ticket, grants []*dirlease.Grant) {
-	for index := range min(len(tickets), len(grants)) {
-		if grants[index] != nil {
-			c.directories.FinishLookup(tickets[index], grants[index], nil)
-		}
-	}
+	return reply, err
 }

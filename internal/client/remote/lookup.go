@@ -91,8 +91,8 @@ func (c *Client) sendLookup(
 	ctx context.Context, request *protocol.LookupRequest, page *leasedPage,
 ) (*protocol.LookupReply, error) {
 	ticket := c.directories.BeginLookup(request.Location)
-	renewals := c.beginAttachedRenewals(ticket)
-	request.Lease, request.Renewals = ticket.Version, listRenewals(renewals)
+	renewals := c.directoryRenewals.BeginAttachedRenewals(ticket)
+	request.Lease, request.Renewals = ticket.Version, dirlease.ListRenewals(renewals)
 	reply, err := Call(ctx, c, mountrpc.Lookup, request)
 	if err != nil {
 		return nil, err
@@ -108,9 +108,10 @@ func (c *Client) sendFileLookup(
 	ctx context.Context, location model.Location, options LookupOptions,
 ) (*protocol.FileLookupReply, error) {
 	intent, ticket := options.Open, c.directories.BeginLookup(location)
-	renewals := c.beginAttachedRenewals(ticket)
+	renewals := c.directoryRenewals.BeginAttachedRenewals(ticket)
 	request := &protocol.FileLookupRequest{
-		Shard: location.Directory.Home(), Location: location, Lease: ticket.Version, Renewals: listRenewals(renewals),
+		Shard: location.Directory.Home(), Location: location,
+		Lease: ticket.Version, Renewals: dirlease.ListRenewals(renewals),
 		IsWriter: intent.IsWriter, NeedsExtents: options.NeedsContent, NeedsBytes: intent.NeedsBytes,
 	}
 	if intent.IsWriter {
@@ -132,7 +133,8 @@ func (c *Client) finishLookup(
 	location model.Location, ticket dirlease.Ticket, renewals []dirlease.Ticket, reply *protocol.LookupReply,
 ) {
 	c.roundTrip.recordReply(c.router.GetLeader(ticket.Shard), ticket.SendTime, clock.Now())
-	c.finishRenewals(renewals, reply.Grants) // A reset of the lookup's own shard must not drop the directory.
+	// These come first, so that a reset of the lookup's own shard does not drop its directory.
+	c.directories.FinishRenewals(renewals, reply.Grants)
 	if c.directories.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat) {
 		c.directories.Lookup(location)
 		c.recordDirectoryUse()

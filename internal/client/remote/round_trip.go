@@ -11,8 +11,9 @@ const (
 	// maxRoundTripSample keeps one stalled call from dominating the estimate.
 	maxRoundTripSample = 250 * time.Millisecond
 	// nearRoundTrip is the round trip below which predicting a lookup costs about as much time as it saves.
-	nearRoundTrip = 600 * time.Microsecond
-	nearLifetime  = 5 * time.Minute
+	// It includes the 0.35 ms for which a busy gateway leaves a request unread.
+	nearRoundTrip = 900 * time.Microsecond
+	nearLifetime  = time.Hour
 )
 
 // roundTripEstimator tracks the latency of calls that never wait for a commit or the bucket, with the

@@ -47,3 +47,15 @@ func (c *call) refreshMutationPrefixes(ctx context.Context, m *mutation, directo
 	}
 	return err
 }
+
+// hasCurrentPrefixes is refreshPrefix for the directories of names, as far as that needs no wait. It spares a command
+// that makes a retained copy the commit in which it would ask for the same.
+func (c *call) hasCurrentPrefixes(names []model.Location) bool {
+	for index, name := range names {
+		isRepeated := index > 0 && name.Directory == names[index-1].Directory
+		if !isRepeated && c.refreshPrefix(endedContext, name.Directory) != nil {
+			return false
+		}
+	}
+	return true
+}

@@ -6,6 +6,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -34,7 +35,7 @@ func (s *Server) grantRenewals(conn *rpc.Conn, renewals []dirlease.Renewal) ([]*
 			"the request has %d renewals for %d shards", len(renewals), s.Node.ShardCount())
 	}
 	grants := make([]*dirlease.Grant, len(renewals))
-	if s.isFeedStale() {
+	if conn.Identity().Role != pki.RoleNode && s.isFeedStale() { // The lookups of a host must check the bucket.
 		return grants, nil
 	}
 	for index, renewal := range renewals {

@@ -100,6 +100,7 @@ func (c *call) removeName(ctx context.Context, request *protocol.RemoveRequest) 
 	}
 	return c.runMutation(ctx, &mutation{
 		operation: namespace.Remove.ID, command: &namespace.RemoveCommand{Request: *request}, names: []model.Location{request.Location},
+		mayRetain: request.LastRead.MayBeForgotten,
 		prepare: func(ctx context.Context, directory model.InodeID) error {
 			if err := c.Syncer.ListDirectory(ctx, directory, false); err != nil {
 				return err

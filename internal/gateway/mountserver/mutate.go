@@ -43,6 +43,8 @@ type mutation struct {
 	hasGrantedEarly bool
 	// isUrgent is set by runMutation, and exempts the command from the pacing of Raft rounds.
 	isUrgent bool
+	// mayRetain means that the command is likely enough to make a retained copy in a directory of names.
+	mayRetain bool
 	// names are checked in the bucket if their directory is unlisted.
 	names []model.Location
 	// prepare, if not nil, runs before the leases of the directory that changes are recalled.
@@ -53,7 +55,7 @@ type mutation struct {
 func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileReply, error) {
 	origin, id, location := m.command.GetHeader()
 	*origin = makeOrigin(c.identity)
-	origin.CanRefreshPrefix = true
+	origin.CanRefreshPrefix = !m.mayRetain || !c.hasCurrentPrefixes(m.names)
 	if err := c.admitMutation(ctx, m, id); err != nil {
 		return nil, err
 	}

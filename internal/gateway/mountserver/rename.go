@@ -31,7 +31,7 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 	var replaced model.InodeID
 	reply, err := c.runMutation(ctx, &mutation{
 		operation: namespace.Rename.ID, command: command,
-		names: []model.Location{request.Source, request.Target},
+		names: []model.Location{request.Source, request.Target}, mayRetain: !request.NoReplace,
 		prepare: func(ctx context.Context, directory model.InodeID) (err error) {
 			if replaced, err = c.listReplacedDirectory(ctx, request.Target); err != nil {
 				return err

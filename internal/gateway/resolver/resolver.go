@@ -3,7 +3,7 @@ package resolver
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -12,6 +12,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -22,15 +24,18 @@ const cacheCapacity = 250_000
 
 // Resolver is safe for concurrent use.
 type Resolver struct {
-	node     *shard.Node
-	cache    *dirlease.Cache
-	terms    shard.TermRegistry[term]
-	renewals sync.Map // statemachine.ShardID: chan struct{}
+	node   *shard.Node
+	cache  *dirlease.Cache
+	terms  shard.TermRegistry[term]
+	rounds dirlease.Rounds
+	// isRenewing means that the periodic rounds are running.
+	isRenewing atomic.Bool
 }
 
 // New registers a Resolver with node, which must not be running yet.
 func New(node *shard.Node) *Resolver {
 	resolver := &Resolver{node: node, cache: dirlease.NewCache(cacheCapacity)}
+	resolver.rounds = dirlease.Rounds{Cache: resolver.cache, GetLeader: resolver.getLeader, Send: resolver.sendRenewals}
 	rpc.Handle(node.Mux(), resolveName, pki.RoleNode, resolver.serveName)
 	rpc.Handle(node.Mux(), mountrpc.RecallDirectory, pki.RoleNode, func(_ context.Context, _ *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
 		resolver.cache.ApplyRecall(recall)
@@ -65,19 +70,12 @@ func (r *Resolver) Resolve(ctx context.Context, prefix string) (directory model.
 // LookupName returns the entry at location, or the zero Stat. A directory usually comes from the cache.
 func (r *Resolver) LookupName(ctx context.Context, location model.Location) (model.Stat, error) {
 	stat, _, isTrusted := r.cache.Get(location)
+	if !r.isRenewing.Load() && r.isRenewing.CompareAndSwap(false, true) {
+		go clock.Repeat(context.Background(), dirlease.RoundInterval, r.runPeriodicRound)
+	}
 	if !isTrusted && stat.Inode != 0 {
-		// One lookup renews the shard's lease for all callers that find it expired.
-		shard, renewed := location.Directory.Home(), make(chan struct{})
-		if running, exists := r.renewals.LoadOrStore(shard, renewed); exists {
-			select {
-			case <-running.(chan struct{}):
-			case <-ctx.Done():
-			}
-			stat, _, isTrusted = r.cache.Get(location)
-		} else {
-			defer close(renewed)
-			defer r.renewals.Delete(shard)
-		}
+		r.rounds.AwaitRenewal(ctx, location.Directory.Home())
+		stat, _, isTrusted = r.cache.Get(location)
 	}
 	if isTrusted {
 		return stat, nil
@@ -90,4 +88,25 @@ func (r *Resolver) LookupName(ctx context.Context, location model.Location) (mod
 	}
 	r.cache.FinishLookup(ticket, &reply.Lease, &reply.Snapshot.Stat)
 	return reply.Snapshot.Stat, nil
+}
+
+// runPeriodicRound keeps the leases that were used in about the last 40 s, so that a rename or an import waits for no
+// renewal. The rounds end with the last of them.
+func (r *Resolver) runPeriodicRound() (hasNextRound bool) {
+	r.cache.EndRound()
+	hasNextRound = r.rounds.StartRound(dirlease.SelectAll)
+	r.isRenewing.Store(hasNextRound)
+	return hasNextRound
+}
+
+func (r *Resolver) getLeader(id statemachine.ShardID) membership.NodeID {
+	return r.node.Router().GetLeader(id)
+}
+
+func (r *Resolver) sendRenewals(
+	node membership.NodeID, request *dirlease.RenewalRequest,
+) (*dirlease.RenewalReply, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), dirlease.Duration)
+	defer cancel()
+	return membership.CallNode(ctx, r.node.Router(), node, mountrpc.RenewDirectories, request)
 }

@@ -122,6 +122,10 @@ func RunRoundTrips(ctx context.Context, info *devcluster.Info) (*RoundTripReport
 			}
 			report.Actions[action.name] = RoundTripCounts{active, idle}
 		}
+		err = s.measureNewListing(report)
+		if err != nil {
+			return nil, fmt.Errorf("list_new: %w", err)
+		}
 		return report, s.measureContendedLock(report)
 	})
 }
@@ -158,6 +162,27 @@ func (s *session) countRoundTrips(run func(sample) error, round int, idleTime ti
 	})
 	slices.Sort(latencies)
 	return bench.ComputeRatio(latencies[len(latencies)/2], s.info.RoundTrip), err
+}
+
+// measureNewListing lists claims that the first mount, instead of an object client, has just made.
+func (s *session) measureNewListing(report *RoundTripReport) error {
+	var counts [2]float64
+	for index, idleTime := range []time.Duration{0, sampleIdleTime} {
+		round := 2*len(sampledActions) + 1 + index
+		err := s.runOnSampleHosts(func(mountIndex int) error {
+			document := s.getPath(0, s.getSampleKey(round, mountIndex))
+			return errors.Join(os.Mkdir(path.Dir(document), 0o755), bench.CreateFile(document, []byte("scan")))
+		})
+		err = errors.Join(err, clock.Sleep(s.ctx, sampleIdleTime))
+		if err == nil {
+			counts[index], err = s.countRoundTrips(sample.checkListing, round, idleTime)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	report.Actions["list_new"] = RoundTripCounts{counts[0], counts[1]}
+	return nil
 }
 
 func (s *session) measureContendedLock(report *RoundTripReport) error {

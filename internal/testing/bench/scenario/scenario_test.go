@@ -56,7 +56,7 @@ func TestNoActionIsFasterThanTheInjectedRoundTrip(t *testing.T) {
 	t.Parallel()
 	report, err := RunRoundTrips(t.Context(), &devclustertest.Start(t, devcluster.Config{Hosts: 3, Stores: 1, RoundTrip: 5 * time.Millisecond}).Info)
 	require.NoError(t, err)
-	require.Len(t, report.Actions, len(sampledActions))
+	require.Len(t, report.Actions, len(sampledActions)+1)
 	for name, counts := range report.Actions {
 		require.GreaterOrEqual(t, min(counts.Active, counts.Idle), 1.0, name)
 	}
