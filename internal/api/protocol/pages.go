@@ -56,6 +56,8 @@ type Page struct {
 	// Delay is the time from the arrival of the request to the start of the lease, or less.
 	Delay time.Duration
 	Clock model.ShardTime
+	// TouchTime is the time of the last change of the entries, or 0.
+	TouchTime int64
 }
 
 func (r *Page) GetClock() *model.ShardTime { return &r.Clock }

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Lease.Directory.MarshalMsg(o)
@@ -41,6 +41,7 @@ func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Clock")
 		return
 	}
+	o = msgp.AppendInt64(o, z.TouchTime)
 	return
 }
 
@@ -174,6 +175,14 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TouchTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TouchTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -192,7 +201,7 @@ func (z *Page) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += 1 + msgp.StringPrefixSize + len(z.Entries[za0001].Name) + z.Entries[za0001].Snapshot.Msgsize() + msgp.BoolSize
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + z.Clock.Msgsize()
+	s += msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + z.Clock.Msgsize() + msgp.Int64Size
 	return
 }
 

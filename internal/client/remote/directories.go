@@ -54,6 +54,10 @@ func (c *Client) DropDirectory(ref model.FileRef) {
 // FetchEntryChangeTime returns the time of the last change of the entries of directory, which the cached attributes
 // can lack. It returns 0 if the gateways do not answer, or if a later change has set the attributes and recalled them.
 func (c *Client) FetchEntryChangeTime(ctx context.Context, directory model.FileRef) int64 {
+	changeTime, isKnown := c.findChangeTimeInPage(directory)
+	if isKnown {
+		return changeTime
+	}
 	ctx, cancel := context.WithTimeout(ctx, entryChangeTimeout)
 	defer cancel()
 	reply, err := Call(ctx, c, mountrpc.GetFile, &protocol.GetFileRequest{File: directory, IncludesEntryChanges: true})

@@ -107,8 +107,7 @@ func (c *Client) prefetchPage(location model.Location) *leasedPage {
 	if !c.pages.expectsDirectory(location.Directory) {
 		return nil
 	}
-	isNear := c.roundTrip.isNear(c.router.GetLeader(location.Directory.Home()), clock.Now())
-	if isNear && !c.pages.isScanned(location.Directory) {
+	if c.isNear(location.Directory) && !c.pages.isScanned(location.Directory) {
 		return nil
 	}
 	names := []string{location.Name}
@@ -163,6 +162,32 @@ func (c *Client) listFromPage(directory model.InodeID, limit uint32) *protocol.R
 		reply.Entries[index] = protocol.MakeDirectoryEntry(page.Entries[index].Name, &page.Entries[index].Snapshot.Stat)
 	}
 	return reply
+}
+
+// findChangeTimeInPage is FetchEntryChangeTime without its two round trips. A listing usually follows, so a distant
+// gateway is asked for the first page, which then answers that too.
+func (c *Client) findChangeTimeInPage(directory model.FileRef) (changeTime int64, isKnown bool) {
+	page := c.pages.getPage(directory.Inode).awaitReply(directory.Inode)
+	if page == nil && !c.isNear(directory.Inode) {
+		request := makePageRequest(model.Location{Directory: directory.Inode}, firstPageLength)
+		leased := c.requestPage(request, prefetchUseTime)
+		c.pages.setPage(directory.Inode, leased)
+		page = leased.awaitReply(directory.Inode)
+	}
+	stat, _, isLeased := c.directories.Get(directory.Location)
+	switch {
+	case page == nil || !isLeased || stat.Inode != directory.Inode:
+		return 0, false
+	case page.TouchTime > stat.ChangeTime:
+		return page.TouchTime, true
+	}
+	// After a later change of the attributes, only the parent's shard knows whether it has applied that time.
+	return 0, page.TouchTime == 0 || page.TouchTime == stat.Attributes.ModifyTime
+}
+
+// isNear reports whether the gateway that has the entries of directory is near.
+func (c *Client) isNear(directory model.InodeID) bool {
+	return c.roundTrip.isNear(c.router.GetLeader(directory.Home()), clock.Now())
 }
 
 // SendRemoval is Mutate for removal. It expects a program that has listed a directory to remove its next entry too.

@@ -76,7 +76,7 @@ func ReadPage(view *statemachine.View, origin *Origin, request *protocol.PageReq
 	if err != nil || !directory.Listed { // The check that a page schedules would have to list the directory.
 		return nil
 	}
-	page := &protocol.Page{Lease: protocol.ReadLease{Directory: id}, IsExhaustive: true}
+	page := &protocol.Page{Lease: protocol.ReadLease{Directory: id}, IsExhaustive: true, TouchTime: directory.TouchTime}
 	start, remaining := MakeEntryKey(model.Location{Directory: id, Name: cmp.Or(request.Start, "\x00")}), request.Limit
 	view.Scan(start, kv.MakeKey(tableEntry, uint64(id)+1), func(key, value []byte) bool {
 		if page.More = remaining == 0; page.More {

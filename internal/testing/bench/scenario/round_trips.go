@@ -69,9 +69,16 @@ func (s sample) checkSize() error {
 	return err
 }
 
+// checkListing makes the calls of opendir and readdir, which include an fstat.
 func (s sample) checkListing() error {
-	names, err := bench.ListDirectory(path.Dir(s.path))
-	return errors.Join(err, bench.CompareNames(names, []string{path.Base(s.path)}))
+	directory, err := os.Open(path.Dir(s.path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	_, statErr := directory.Stat()
+	names, err := directory.Readdirnames(0)
+	return errors.Join(statErr, err, bench.CompareNames(names, []string{path.Base(s.path)}))
 }
 
 func (s sample) checkContent() error {
