@@ -279,6 +279,7 @@ func (m *model) beginChange(h *handle, offset int) {
 
 func (m *model) resizeHandle(h *handle, size int) {
 	m.beginChange(h, size)
+	m.rejectIf(h.expectsEmpty && h.getBaseContent() != "") // Does the handle know of those bytes afterwards?
 	if h.hasRead {
 		m.checkUnreadAppends(h, allCells<<size)
 	}
@@ -423,6 +424,7 @@ func (m *model) saveHandle(h *handle) {
 	case h.conflictCopy != nil:
 		m.saveToCopy(h)
 	case h.mixesWithUnreadBase(), h.replacesUnreadAppends:
+		m.rejectIf(f.remover != nil) // No other host can have written a removed file since.
 		m.loseToSave(h)
 	case h.isRemovedByOtherHost():
 		m.rejectIf(h.written == 0) // Only writes are said to be kept.
@@ -434,6 +436,9 @@ func (m *model) saveHandle(h *handle) {
 		saved.content = h.applyWrites(f.getNewestContent())
 		m.publishRevision(h, saved)
 	case h.base == len(f.revisions)-1, h.written != 0 && intervening.written == 0: // A truncation alone never beats written bytes.
+		// Does a lock holder's extension merge, like an append?
+		m.rejectIf(h.mayBeLocked && len(f.getNewestContent()) > len(h.getBaseContent()) &&
+			!slices.ContainsFunc(f.revisions[h.base+1:], func(newer revision) bool { return !newer.mayBeLocked }))
 		saved.isRestoring = h.base < len(f.revisions)-1 && len(f.getNewestContent()) < h.retainedSize
 		saved.replacesTruncation = h.base < len(f.revisions)-1 && f.getNewestContent() != ""
 		m.publishRevision(h, saved)
@@ -444,6 +449,8 @@ func (m *model) saveHandle(h *handle) {
 	default:
 		m.rejectIf(f.remover != nil && h.mayBeLocked && m.threads[1].host > 0) // A removed file can have no conflict copy.
 		m.rejectIf(h.written == 0 && intervening.written == 0)                 // Two truncations leave nothing to keep.
+		// Does a lock holder's write merge with an unlocked extension of a removed file?
+		m.rejectIf(f.remover != nil && h.mayBeLocked && strings.HasPrefix(f.getNewestContent(), h.getBaseContent()))
 		m.loseToSave(h)
 	}
 	h.hasUnreadBase = false

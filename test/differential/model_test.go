@@ -268,10 +268,10 @@ func (m *model) syncHandle(h *handle) {
 		}
 		m.rejectIf(other.isAppending && h.file.isReplacing) // Is an append after a truncation an edit in place?
 		isGuard := func(held *grant) bool { return slices.Contains(held.used, other) }
-		// Does a lock cover the writes of another process, which has inherited the handle?
+		// Does a lock cover earlier writes, or those of another process that has inherited the handle?
 		m.rejectIf(isEdit && slices.ContainsFunc(m.grants, func(held *grant) bool {
 			return isGuard(held) && !slices.ContainsFunc(other.changes, func(made change) bool {
-				return made.thread == held.thread
+				return made.thread == held.thread && made.time > held.firstTime
 			})
 		}))
 		if isEdit && !slices.ContainsFunc(m.grants, isGuard) {
@@ -330,11 +330,27 @@ func (m *model) closeDescriptor(descriptor int) {
 	}
 	delete(m.caller.descriptors, descriptor)
 	if !m.hasProcess(func(other *process) bool { return other.hasHandle(h) }) {
+		lostCount := m.countLostEdits()
 		m.releaseHandle(h)
+		// Has the end of the caller's POSIX locks saved that edit first, and so reported its loss?
+		m.rejectIf(m.countLostEdits() > lostCount && slices.ContainsFunc(m.grants, func(held *grant) bool {
+			return held.isWeakenedBy(h, lockOwner{process: m.caller}, allCells, unlocked)
+		}))
 	}
 	m.rejectIf(isWriter && h.isDirty() && h.content != "") // Is an ftruncate to a size above 0 a write, or a bare truncation?
 	isUnlocking := m.weakenLocks(h, lockOwner{process: m.caller}, allCells, unlocked)
 	m.rejectIf(isUnlocking && h.isDirty() && !m.isRewrittenBySurvivor(h)) // An unlock publishes, but this close does not.
+}
+
+func (m *model) countLostEdits() (count int) {
+	for _, f := range m.allFiles {
+		for _, h := range f.handles {
+			if h.hasLostEdit {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // releaseHandle follows the last close, which has returned by then.

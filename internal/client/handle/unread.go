@@ -97,6 +97,9 @@ func (h *Handle) recordUnreadBytes(next *draft, cause Cause) {
 	case cause.isOwn() && h.isTruncatedAway:
 		before, *unread = h.clone(), unreadBytes{isSuperseded: true}
 	case isUnexpected:
+		if unread.strictness == partialOverwrite && strictness == anyOverwrite && cause.isOwn() {
+			strictness = partialOverwrite // An earlier lock has decided that.
+		}
 		*unread = unreadBytes{strictness: strictness, isUnexpected: true}
 		unread.add(0, endOfFile)
 	case cause == ByAppend, cause == ByMerge, cause == ByOwnAppend && h.hasRead:
@@ -261,9 +264,10 @@ type Doubt struct {
 // ListDoubts precedes a change of [start, end). If Expected and Actual differ in any result, the caller calls
 // RecordRace before the change.
 func (h *Handle) ListDoubts(start, end uint64) (doubts []Doubt) {
-	// A logger empties a log that fstat shows as large.
+	// A logger empties a log that fstat shows as large, and a lock holder shortens a table.
 	isEmptying := start == 0 && h.unread.strictness != anyChange
-	if end == endOfFile && !h.hasRead && (h.origin == originOpen || isEmptying) {
+	isDeliberate := !h.hasRead && (h.origin == originOpen || isEmptying) || h.unread.strictness == partialOverwrite
+	if end == endOfFile && isDeliberate {
 		return nil
 	}
 	for _, overlap := range h.unread.ranges.ListOverlaps(start, min(end, h.size)) {

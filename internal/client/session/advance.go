@@ -84,9 +84,7 @@ func (h *openHandle) use(ctx context.Context, caller Caller) error {
 	if h.IsWritable() || isDue {
 		_ = s.awaitJobs(ctx, makeSaveKey(h.inode)) // After a timeout, the newest saved revision is what remains.
 		h.saveOtherAppends(ctx)
-		if held := s.findNewestGrant(caller.Task); held != nil {
-			h.lockedTask, h.lockedUseSequence = caller.Task, held.sequence
-		}
+		h.recordLockedUse(caller)
 	}
 	if !isDue && len(h.writing.delayedStores) == 0 {
 		return h.checkReadable(ctx)
@@ -106,6 +104,12 @@ func (h *openHandle) use(ctx context.Context, caller Caller) error {
 		h.finishLock(sequence)
 	}
 	return err
+}
+
+func (h *openHandle) recordLockedUse(caller Caller) {
+	if held := h.session.findNewestGrant(caller.Task); held != nil {
+		h.lockedTask, h.lockedUseSequence = caller.Task, held.sequence
+	}
 }
 
 // finishLock records that the grants up to sequence have advanced h as far as they may.

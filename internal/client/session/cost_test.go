@@ -94,8 +94,8 @@ func BenchmarkAction(b *testing.B) {
 		}},
 		{"create", func(b *testing.B) {
 			createCount++
-			options := OpenOptions{Write: true, Exclusive: true}
-			created, err := local.CreateFile(parent, local.locate(strconv.Itoa(createCount)), model.Attributes{}, options)
+			location, options := local.locate(strconv.Itoa(createCount)), OpenOptions{Write: true, Exclusive: true}
+			created, err := local.CreateFile(parent, location, model.Attributes{}, options)
 			checkResult(b, err)
 			finishSave(b, created)
 		}},

@@ -110,7 +110,8 @@ func (r *lockRelease) saveDrafts(ctx context.Context, unlock *protocol.LockReque
 	for ; len(r.drafts) > 0; r.drafts = r.drafts[1:] {
 		draft := r.drafts[0]
 		h := draft.handle
-		if h.saving.generation != draft.generation && len(h.writing.delayedStores) == 0 && !h.saving.needsExport {
+		isPending := len(h.writing.delayedStores) > 0 || h.saving.needsExport
+		if h.saving.generation != draft.generation && !isPending && (h != r.handle || h.State() != handle.Lost) {
 			continue
 		}
 		r.save.unlock = nil

@@ -183,6 +183,7 @@ func (h *openHandle) truncateAtOpen(ctx context.Context, caller Caller) error {
 	if h.Failure() != nil {
 		return h.Failure()
 	}
+	h.recordLockedUse(caller)
 	h.resize(caller.Actor, 0, func(_ uint64, modifyTime int64) { h.BeginRewrite(modifyTime) })
 	h.authors.lastSequence, h.writing.laterSize = h.session.nextSequence(), math.MaxUint64
 	h.finishChange()

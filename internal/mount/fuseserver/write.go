@@ -40,6 +40,10 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 	if err == nil {
 		err = s.writeBytes(input, opened, writer, data)
 	}
+	if err != nil && input.WriteFlags&fuse.WRITE_LOCKOWNER == 0 { // The kernel keeps the refused bytes in its pages.
+		copies := s.getPageCopies(opened)
+		visitPages(data, input.Offset, func(index, _ uint64, _ []byte) { s.startPageDrop(opened, copies, index) })
+	}
 	return uint32(len(data)), s.convertError(opened.recordFencing(header, err))
 }
 

@@ -227,3 +227,25 @@ unlock through a clean handle ends its rewrite:
   t0 open 7 a CREAT|RDWR; t0 close 7; t0 open 12 a RDWR; t0 setlk 12 exclusive 0 0; t0 open 18 a RDWR|TRUNC;
   t0 open 19 a RDWR|TRUNC; t0 write 12 uu 4; t0 setlk 18 unlock 0 0; t0 read 19; t0 fork 32; t32 write 19 KKK 3;
   t32 load 18; t0 write 18 UUU 0; t32 close 12; t32 close 18; t32 close 19; t0 close 12; t0 close 18
+refused synchronous write leaves no bytes in the page cache:
+  t0 open 7 a CREAT|TRUNC|WRONLY; t0 write 7 hhh 0; t0 close 7; t0 open 52 a CREAT|RDWR|SYNC;
+  t1 open 56 a CREAT|TRUNC|WRONLY; t1 write 56 eeeeeeee 0; t1 close 56; t0 write 52 y 4; t0 read 52; t0 write 52 KKK 4;
+  t0 read 52
+save of a process keeps what a lock has decided for its emptied handle:
+  t1 thread 12; t1 thread 28; t12 thread 43; t1 open 70 a CREAT|EXCL|SYNC|TRUNC|WRONLY; t1 open 76 a CREAT|TRUNC|WRONLY;
+  t1 write 76 y 0; t1 close 76; t43 open 77 a CREAT|RDWR; t43 write 77 A 1; t43 setlk 77 shared 0 0; t43 close 77;
+  t43 dup 70 96; t28 write 96 VVV 0; t43 close 70; t43 close 96
+refused synchronous write leaves no bytes in a mapping:
+  t0 fork 5; t0 open 6 a CREAT|WRONLY; t5 open 26 a CREAT|RDWR; t5 truncate a 2; t1 open 66 a CREAT|RDWR|SYNC;
+  t5 store 26 A 0; t1 write 66 NNN 1; t1 load 66; t1 write 66 V 1; t1 load 66
+unlock reports a lost edit after its handle has followed another save:
+  t0 thread 6; t6 open 7 a CREAT|WRONLY; t6 open 11 a RDWR|TRUNC; t6 open 12 a CREAT|TRUNC|WRONLY;
+  t6 write 12 mmmmmmm 0; t6 close 12; t6 flock 7 shared; t6 dup 7 21; t0 fork 28; t0 write 7 F 2; t0 read 11;
+  t28 write 11 III 0; t28 close 11; t6 flock 21 unlock; t0 ftruncate 11 2; t0 flock 7 exclusive; t0 read 11;
+  t28 flock 7 unlock
+unlock saves a rewrite of its file that the holder has opened:
+  t0 thread 15; t0 thread 19; t15 open 32 a CREAT|RDONLY; t15 flock 32 exclusive; t0 fsync 32; t15 open 52 a RDWR|TRUNC;
+  t19 ftruncate 52 5; t0 thread 72; t72 close 32; t15 open 106 a RDONLY; t15 read 106
+lock holder shortens a file that it has not read on two hosts:
+  t0 fork 14; t0 open 18 a CREAT|RDWR|TRUNC; t14 open 26 a CREAT|TRUNC|WRONLY; t14 write 26 AAAAAAAA 0; t14 close 26;
+  t0 setlk 18 exclusive 3 0; t0 ftruncate 18 5; t0 close 18
