@@ -89,11 +89,11 @@ type ExitWatch struct {
 
 // WatchExit starts to watch the process t. The caller must close the result.
 func (t Thread) WatchExit() ExitWatch {
-	descriptor, err := unix.PidfdOpen(int(t), 0)
-	if err != nil {
-		descriptor = -1
+	descriptor, _, errno := unix.RawSyscall(unix.SYS_PIDFD_OPEN, uintptr(t), 0, 0) // See PeekCall.
+	if errno != 0 {
+		return ExitWatch{t, -1}
 	}
-	return ExitWatch{t, descriptor}
+	return ExitWatch{t, int(descriptor)}
 }
 
 // IsKilled is Thread.IsKilled that also covers a process that has been reaped.
@@ -113,4 +113,4 @@ func (w ExitWatch) HasEnded() bool {
 }
 
 // Close must be called once.
-func (w ExitWatch) Close() { _ = unix.Close(w.descriptor) }
+func (w ExitWatch) Close() { _, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(w.descriptor), 0, 0) }

@@ -14,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/governor"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
@@ -25,10 +26,6 @@ const (
 	// optionalCapabilities are those of Linux 6.6, which the mount uses but does not need.
 	optionalCapabilities = fuse.CAP_DIRECT_IO_ALLOW_MMAP
 
-	headerRoomBytes    = 512
-	smallBufferBytes   = 8 << 10
-	mediumBufferBytes  = 128<<10 + headerRoomBytes
-	largeBufferBytes   = MaxTransferBytes + headerRoomBytes
 	maxIdleWorkerCount = 32
 	lateReplyDelay     = 80 * time.Millisecond
 )
@@ -42,46 +39,18 @@ const (
 	opcodeRead        = 15
 	opcodeWrite       = 16
 	opcodeRelease     = 18
+	opcodeFsync       = 20
 	opcodeGetXAttr    = 22
 	opcodeListXAttr   = 23
+	opcodeFlush       = 25
 	opcodeInit        = 26
 	opcodeReadDir     = 28
 	opcodeReleaseDir  = 29
+	opcodeInterrupt   = 36
 	opcodeIoctl       = 39
 	opcodeBatchForget = 42
 	opcodeRename2     = 45
 )
-
-var (
-	smallBuffers  = newBufferPool(smallBufferBytes)
-	mediumBuffers = newBufferPool(mediumBufferBytes)
-	largeBuffers  = newBufferPool(largeBufferBytes)
-)
-
-type buffer struct {
-	bytes []byte
-	pool  *sync.Pool
-}
-
-func newBufferPool(byteCount int) *sync.Pool {
-	pool := &sync.Pool{}
-	pool.New = func() any { return &buffer{make([]byte, byteCount), pool} }
-	return pool
-}
-
-func takeBuffer(byteCount int) *buffer {
-	pool := smallBuffers
-	if byteCount > mediumBufferBytes {
-		pool = largeBuffers
-	} else if byteCount > smallBufferBytes {
-		pool = mediumBuffers
-	}
-	taken := pool.Get().(*buffer)
-	taken.bytes = taken.bytes[:byteCount]
-	return taken
-}
-
-func (b *buffer) recycle() { b.pool.Put(b) }
 
 // Device is a mounted FUSE connection.
 type Device struct {
@@ -92,6 +61,8 @@ type Device struct {
 	file          *os.File
 	conn          syscall.RawConn
 	server        *fuse.ProtocolServer
+	fileSystem    fuse.RawFileSystem
+	logsRequests  bool
 	// capabilities is what the kernel offered. It is set before any other request is served.
 	capabilities       uint64
 	emulatesOldKernel  bool
@@ -118,7 +89,7 @@ func newDevice(directory string, file *os.File, options Options) (*Device, error
 	return &Device{
 		directory: directory, number: readDeviceNumber(directory), file: file, conn: conn, unreadableByte: unreadableByte,
 		emulatesOldKernel: options.EmulatesOldKernel, emulatesRingDefect: options.EmulatesRingDefect,
-		active: activeRequests{startTimes: map[*fuse.InHeader]time.Time{}}, onTimeout: func(uint32) {},
+		onTimeout: func(uint32) {},
 	}, errors.Join(connErr, mapErr)
 }
 
@@ -134,9 +105,9 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 		options.ExtraCapabilities |= fuse.CAP_ASYNC_DIO
 	}
 	d.startRingProbe(options)
-	d.server = fuse.NewProtocolServer(fileSystem, &options)
+	d.server, d.fileSystem, d.logsRequests = fuse.NewProtocolServer(fileSystem, &options), fileSystem, options.Debug
 	defer d.file.Close()
-	d.workers = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkerCount, d.answerRequest)
+	d.workers = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkerCount, d.answerActiveRequest)
 	defer d.workers.Close()
 	defer context.AfterFunc(ctx, func() {
 		d.notifications.Lock() // never unlocked
@@ -198,42 +169,58 @@ func (d *Device) dispatchRequest(input *buffer, byteCount int) *buffer {
 	case opcodeForget, opcodeBatchForget, opcodeRelease, opcodeReleaseDir:
 		d.answerRequest(request)
 	default:
+		if d.isIgnoredInterrupt(request) {
+			break
+		}
+		d.active.addRequest(request)
 		d.workers.Submit(request) // bounded by the number of blocked callers
+		return input
 	}
+	request.recycle()
 	return input
 }
 
+// isIgnoredInterrupt reports whether request interrupts anything but a wait for a lock. If go-fuse does not know the
+// interrupted request, it makes the kernel repeat the interrupt without a pause.
+func (d *Device) isIgnoredInterrupt(request *buffer) bool {
+	return viewRequest[fuse.InHeader](request).Opcode == opcodeInterrupt &&
+		!d.active.hasOlder(clock.Now(), func(header *fuse.InHeader) bool {
+			return header.Opcode == opcodeSetLkw && header.Unique == viewRequest[fuse.InterruptIn](request).Unique
+		})
+}
+
+// answerActiveRequest runs on a worker, and recycles request.
+func (d *Device) answerActiveRequest(request *buffer) {
+	opcode := viewRequest[fuse.InHeader](request).Opcode
+	if opcode == opcodeLookup || opcode == opcodeGetAttr {
+		d.finishPendingMove(viewRequest[fuse.InHeader](request))
+		d.renames.delayLookup(viewRequest[fuse.InHeader](request).Pid)
+	}
+	d.answerRequest(request)
+	d.active.removeRequest(request)
+	request.recycle()
+}
+
 func (d *Device) answerRequest(request *buffer) {
-	defer request.recycle()
+	header := viewRequest[fuse.InHeader](request)
 	reply := takeBuffer(min(max(getPayloadLimit(request)+headerRoomBytes, smallBufferBytes), largeBufferBytes))
 	defer reply.recycle()
-	header, startTime := viewRequest[fuse.InHeader](request), time.Now()
-	d.active.addRequest(header, startTime)
-	defer d.active.removeRequest(header)
-	if header.Opcode == opcodeLookup || header.Opcode == opcodeGetAttr {
-		d.finishPendingMove(header)
-		d.renames.delayLookup(header.Pid)
-	}
-	byteCount, code := 0, checkCaller(request)
-	if code.Ok() {
-		byteCount, code = d.selectServer(header).HandleRequest([][]byte{request.bytes}, [][]byte{reply.bytes})
-	}
-	if !code.Ok() {
-		byteCount = copy(reply.bytes, viewBytes(&fuse.OutHeader{Length: outHeaderBytes, Status: -int32(code), Unique: header.Unique}))
+	reply.bytes = reply.bytes[:d.handleRequest(request, reply)]
+	if len(reply.bytes) == 0 {
+		return
 	}
 	if isRenameBetweenDirectories(header) && d.renames.recordRename(header.Pid) {
 		// A renameat with plain names makes no other request before it takes the mutex.
 		d.InvalidateAttributes(header.NodeId)
 		d.InvalidateAttributes(viewRequest[fuse.RenameIn](request).Newdir)
 	}
-	if header.Opcode == opcodeLookup && byteCount > 0 {
+	if header.Opcode == opcodeLookup {
 		d.recordLookup(header, reply)
 	}
-	if byteCount > 0 {
-		d.reportTimeout(header, reply)
-		d.writeNonblocking(reply.bytes[:byteCount])
-	}
-	if header.Opcode == opcodeLookup && byteCount > int(outHeaderBytes) && time.Since(startTime) > lateReplyDelay {
+	d.reportTimeout(header, reply)
+	d.writeNonblocking(reply)
+	isDirectoryEntry := header.Opcode == opcodeLookup && len(reply.bytes) > int(outHeaderBytes) && viewEntry(reply).IsDir()
+	if isDirectoryEntry && clock.Now()-request.startTime > lateReplyDelay {
 		d.expireLateEntry(request, viewEntry(reply))
 	}
 }
@@ -242,10 +229,10 @@ func (d *Device) answerRequest(request *buffer) {
 // the reply's arrival, and this process may have been paused after it computed them.
 func (d *Device) expireLateEntry(lookup *buffer, entry *fuse.EntryOut) {
 	node, parent, entryTimeout := entry.NodeId, viewRequest[fuse.InHeader](lookup).NodeId, entry.EntryTimeout()
-	if !entry.IsDir() || entry.AttrTimeout()+entryTimeout == 0 {
+	if entry.AttrTimeout()+entryTimeout == 0 {
 		return
 	}
-	name := unix.ByteSliceToString(lookup.bytes[unsafe.Sizeof(fuse.InHeader{}):])
+	name := getLookupName(lookup)
 	time.AfterFunc(time.Millisecond, func() {
 		d.InvalidateAttributes(node)
 		if entryTimeout > 0 {
@@ -267,26 +254,12 @@ func getPayloadLimit(request *buffer) int {
 }
 
 // writeNonblocking fails if the caller, the node or the mount is gone.
-func (d *Device) writeNonblocking(message []byte) (isWritten bool) {
-	_ = d.conn.Control(func(descriptor uintptr) {
-		_, errno := transferNonblocking(unix.SYS_WRITE, descriptor, message)
-		isWritten = errno == 0
-	})
-	return isWritten
+func (d *Device) writeNonblocking(message *buffer) (isWritten bool) {
+	return d.conn.Control(message.write) == nil && message.isWritten
 }
 
 // transferNonblocking bypasses the scheduler, which would wake its monitor thread in an idle process.
 func transferNonblocking(trap, descriptor uintptr, data []byte) (int, syscall.Errno) {
 	byteCount, _, errno := unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
 	return int(byteCount), errno
-}
-
-func viewRequest[T any](request *buffer) *T { return (*T)(unsafe.Pointer(&request.bytes[0])) }
-
-func viewEntry(reply *buffer) *fuse.EntryOut {
-	return (*fuse.EntryOut)(unsafe.Pointer(&reply.bytes[outHeaderBytes]))
-}
-
-func viewBytes[T any](value *T) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }

@@ -21,7 +21,9 @@ const (
 
 // InvalidateAttributes also makes the kernel discard the attributes of replies in flight. It does not block.
 func (d *Device) InvalidateAttributes(node uint64) {
-	d.writeNonblocking(encodeNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node, Off: -1}), nil))
+	message, _ := takeNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node, Off: -1}), 0)
+	defer message.recycle()
+	d.writeNonblocking(message)
 }
 
 // InvalidatePages writes back the dirty pages of node and drops every page. It waits for node's
@@ -62,11 +64,9 @@ func (d *Device) RaiseSize(node, size uint64) {
 // byteCount bytes, at most MaxTransferBytes. The result is false if fill or the kernel refused.
 func (d *Device) StorePages(node uint64, byteCount int, fill func([]byte) bool) bool {
 	body := viewBytes(&fuse.NotifyStoreOut{Nodeid: node, Size: uint32(byteCount)})
-	message := takeBuffer(int(outHeaderBytes) + len(body) + byteCount)
+	message, content := takeNotification(fuse.NOTIFY_STORE_CACHE, body, byteCount)
 	defer message.recycle()
-	header := viewBytes(&fuse.OutHeader{Length: uint32(len(message.bytes)), Status: -fuse.NOTIFY_STORE_CACHE})
-	prefix := append(append(message.bytes[:0], header...), body...)
-	return fill(message.bytes[len(prefix):]) && d.writeNonblocking(message.bytes)
+	return fill(content) && d.writeNonblocking(message)
 }
 
 // DropEntry frees the entry of name, and its inode if that is unused. It waits for the operations in parent.

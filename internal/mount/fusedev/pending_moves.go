@@ -3,6 +3,7 @@ package fusedev
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,6 +23,9 @@ type pendingMove struct {
 }
 
 type pendingMoves struct {
+	// count is that of the moves within pendingMoveLifetime. It does not require mutex.
+	count atomic.Int32
+
 	mutex                  sync.Mutex
 	byNode, latestByParent map[uint64]*pendingMove
 	// byThread holds the move that the latest lookup of each thread has found.
@@ -38,7 +42,9 @@ func (d *Device) ExpectMove(node, parent uint64, walkPath func()) {
 	}
 	move := &pendingMove{node: node, parent: parent, walkPath: walkPath}
 	m.byNode[node], m.latestByParent[parent] = move, move
+	m.count.Add(1)
 	time.AfterFunc(pendingMoveLifetime, func() {
+		defer m.count.Add(-1)
 		m.removeMove(move)
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
@@ -59,6 +65,9 @@ func (m *pendingMoves) removeMove(move *pendingMove) {
 
 // recordLookup precedes reply, which answers the LOOKUP with header. The mount's own ESTALE causes the same retry as the kernel's.
 func (d *Device) recordLookup(header *fuse.InHeader, reply *buffer) {
+	if d.moves.count.Load() == 0 {
+		return
+	}
 	d.moves.mutex.Lock()
 	defer d.moves.mutex.Unlock()
 	var move *pendingMove
@@ -76,6 +85,9 @@ func (d *Device) recordLookup(header *fuse.InHeader, reply *buffer) {
 
 // finishPendingMove precedes each LOOKUP and GETATTR.
 func (d *Device) finishPendingMove(header *fuse.InHeader) {
+	if d.moves.count.Load() == 0 {
+		return
+	}
 	d.moves.mutex.Lock()
 	move := d.moves.byThread[header.Pid]
 	delete(d.moves.byThread, header.Pid)

@@ -2,10 +2,13 @@ package fusedev
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // The kernel moves the entry of a directory to another parent only if it gets the mount's rename mutex at once. A program that
@@ -24,6 +27,8 @@ type renameGate struct {
 	closeCount        int
 	lastEndTime       time.Time
 	isDelayedByThread map[uint32]bool
+	// isClosed is closeCount > 0, and does not require mutex.
+	isClosed atomic.Bool
 }
 
 func isRenameBetweenDirectories(header *fuse.InHeader) bool {
@@ -55,6 +60,7 @@ func (g *renameGate) changeCloseCount(delta int) {
 		g.isDelayedByThread = map[uint32]bool{}
 	}
 	g.closeCount += delta
+	g.isClosed.Store(g.closeCount > 0)
 }
 
 func (g *renameGate) getIdleTime() time.Duration {
@@ -65,7 +71,7 @@ func (g *renameGate) getIdleTime() time.Duration {
 
 // delayLookup precedes each LOOKUP and GETATTR of thread.
 func (g *renameGate) delayLookup(thread uint32) {
-	if !g.isDelayed(thread) {
+	if !g.isClosed.Load() || !g.isDelayed(thread) {
 		return
 	}
 	pollRenames(func() bool { return g.isDelayed(thread) })
@@ -87,7 +93,7 @@ func (d *Device) AwaitRenameGap(hasEntry func() bool) {
 	openGate := func() { d.renames.changeCloseCount(-1) }
 	d.renames.changeCloseCount(1)
 	pollRenames(func() bool {
-		return hasEntry() && (d.renames.getIdleTime() < renameGap || d.active.hasOlder(time.Now(), isRenameBetweenDirectories))
+		return hasEntry() && (d.renames.getIdleTime() < renameGap || d.active.hasOlder(clock.Now(), isRenameBetweenDirectories))
 	})
 	if hasEntry() {
 		time.AfterFunc(renameGap, openGate)

@@ -40,9 +40,8 @@ func (d *Device) RetrieveBytes(node, offset uint64, length uint32) []byte {
 	}
 }
 
-// deliverReply passes a NOTIFY_REPLY to its caller, and recycles request. It does not block.
+// deliverReply passes a NOTIFY_REPLY to its caller. It does not block.
 func (r *retrievals) deliverReply(request *buffer) {
-	defer request.recycle()
 	if reply, isWaiting := r.replyByID.LoadAndDelete(viewRequest[fuse.InHeader](request).Unique); isWaiting {
 		reply.(chan []byte) <- slices.Clone(request.bytes[unsafe.Sizeof(fuse.NotifyRetrieveIn{}):])
 	}

@@ -21,10 +21,11 @@ type directoryState struct {
 	contendedUntil time.Duration
 	// entryChangeTime is the latest known change of the entries, on the gateway's clock.
 	entryChangeTime int64
-	// needsEntryChangeTime means that a program has opened the directory since that time was last fetched.
+	// needsEntryChangeTime means that a program has the directory open, and that time was not fetched since its open.
 	needsEntryChangeTime bool
-	// lastListing is the FUSE handle of the latest such open.
-	lastListing uint64
+	// lastListing is the FUSE handle of the latest such open, and listingCount counts those that are not released.
+	lastListing  uint64
+	listingCount int
 	// queuedCallDeadline is queuedCallWindow after the last timeout in the directory, on clock.Now.
 	queuedCallDeadline time.Duration
 	// boundDirectories lists the directories that directoryBindings maps to the node, oldest first.
@@ -118,7 +119,7 @@ func (s *server) refreshEntryChangeTime(id uint64) {
 	changeTime := s.remote.FetchEntryChangeTime(s.remote.NewCallContext(), ref)
 	s.mutex.Lock()
 	s.recordEntryChange(id, changeTime)
-	directory.needsEntryChangeTime = directory.lastListing > lastHandle
+	directory.needsEntryChangeTime = directory.lastListing > lastHandle && directory.listingCount > 0
 }
 
 // recordEntryChange requires s.mutex.

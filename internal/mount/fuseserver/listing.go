@@ -100,6 +100,7 @@ func (s *server) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOu
 	out.Fh, s.listings[s.lastHandle] = s.lastHandle, &listing{}
 	directory := s.nodes[input.NodeId]
 	directory.needsEntryChangeTime, directory.lastListing = true, out.Fh
+	directory.listingCount++
 	s.device.InvalidateAttributes(input.NodeId)
 	return fuse.OK
 }
@@ -173,6 +174,9 @@ func (s *server) ReleaseDir(input *fuse.ReleaseIn) {
 	defer s.mutex.Unlock()
 	released := s.listings[input.Fh]
 	delete(s.listings, input.Fh)
+	directory := s.nodes[input.NodeId]
+	directory.listingCount--
+	directory.needsEntryChangeTime = directory.needsEntryChangeTime && directory.listingCount > 0
 	released.mutex.Lock() // Only limitListings can hold it now.
 	defer released.mutex.Unlock()
 	released.entries = nil

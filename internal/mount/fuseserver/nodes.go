@@ -104,6 +104,7 @@ func (s *server) addRoot(location model.Location, stat model.Stat) {
 	root.kernel.permissions.hasChanged = true
 	s.nodes, s.entries = map[uint64]*node{root.id: root}, map[model.Location]*node{}
 	s.files = map[model.InodeID]*fileNodes{}
+	s.firstRoot = stat.Inode
 	s.bindNode(root)
 }
 

@@ -2,6 +2,7 @@ package fuseserver
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -25,20 +26,36 @@ var errPruned = status.Errorf(status.NotFound, "no key has the prefix of the dir
 
 // directoryBindings holds the exceptions to the rule that the node id of a directory is its inode
 // number. It can be read without server.mutex.
-type directoryBindings struct{ nodeByDirectory, directoryByNode sync.Map }
+type directoryBindings struct {
+	nodeByDirectory, directoryByNode sync.Map
+	// firstRoot is the only exception until hasSuccessors is set, which spares most mounts the maps.
+	firstRoot     model.InodeID
+	hasSuccessors atomic.Bool
+}
 
 func (b *directoryBindings) getNodeID(directory model.InodeID) uint64 {
-	if id, isBound := b.nodeByDirectory.Load(directory); isBound {
-		return id.(uint64)
+	if b.hasSuccessors.Load() {
+		id, isBound := b.nodeByDirectory.Load(directory)
+		if isBound {
+			return id.(uint64)
+		}
+	} else if directory == b.firstRoot {
+		return fuse.FUSE_ROOT_ID
 	}
 	return uint64(directory)
 }
 
 func (b *directoryBindings) makeLocation(parent uint64, name string) model.Location {
-	if directory, isBound := b.directoryByNode.Load(parent); isBound {
-		return model.Location{Directory: directory.(model.InodeID), Name: name}
+	location := model.Location{Directory: model.InodeID(parent), Name: name}
+	if b.hasSuccessors.Load() {
+		directory, isBound := b.directoryByNode.Load(parent)
+		if isBound {
+			location.Directory = directory.(model.InodeID)
+		}
+	} else if parent == fuse.FUSE_ROOT_ID {
+		location.Directory = b.firstRoot
 	}
-	return model.Location{Directory: model.InodeID(parent), Name: name}
+	return location
 }
 
 func (b *directoryBindings) bindNode(target *node) {
@@ -138,6 +155,7 @@ func (s *server) replaceDirectory(lost *nodeView, location model.Location, stat 
 	}
 	s.recordReplacedAncestor(target)
 	target.stat = *stat
+	s.hasSuccessors.Store(true)
 	s.bindNode(target)
 	s.setEntry(location, target)
 	for _, child := range s.nodes {

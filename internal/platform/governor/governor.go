@@ -28,6 +28,9 @@ const (
 	// The heap may grow by these amounts between collections.
 	idleHeadroomBytes = 10 << 20
 	busyHeadroomBytes = 32 << 20
+	// Below quietCores the heap changes slowly.
+	quietCores              = 0.05
+	quietHeapSampleInterval = time.Second
 )
 
 // Governor is not safe for concurrent use.
@@ -39,6 +42,9 @@ type Governor struct {
 	sampleTime     time.Time
 	cpuTime        time.Duration
 	liveHeap       []metrics.Sample
+	heapSampleTime time.Time
+	// collapsedBytes is the memory that the runtime had mapped when the heap was last moved to huge pages.
+	collapsedBytes uint64
 }
 
 // New takes over GOMAXPROCS and GOGC. It returns nil if the environment sets either.
@@ -64,8 +70,13 @@ func (g *Governor) NoteWork() {
 	if g.requestCount++; g.requestCount%requestsPerSample != 0 || time.Since(g.sampleTime) < sampleInterval {
 		return
 	}
-	g.setProcessorCount(chooseProcessorCount(g.processorCount, g.measureUsedCores()))
-	g.setGCPercent(chooseGCPercent(g.readLiveBytes(), g.processorCount > 1))
+	usedCores := g.measureUsedCores()
+	g.setProcessorCount(chooseProcessorCount(g.processorCount, usedCores))
+	if usedCores > quietCores || g.sampleTime.Sub(g.heapSampleTime) > quietHeapSampleInterval {
+		g.heapSampleTime = g.sampleTime
+		g.setGCPercent(chooseGCPercent(g.readLiveBytes(), g.processorCount > 1))
+		g.followHeapGrowth()
+	}
 }
 
 // measureUsedCores returns the average since the previous call.
