@@ -48,6 +48,11 @@ type Payload struct {
 	IsPart bool
 }
 
+func (p *Payload) isInline() bool { return p.Size <= maxInlineSize && !p.IsPart }
+
+// CanDeferETag reports whether Mutate sets the ETag of a version with this content, if that is empty.
+func (p *Payload) CanDeferETag() bool { return p.isInline() && p.Size > 0 }
+
 func (p *Payload) readBlock(size int64) ([]byte, error) {
 	block := make([]byte, size)
 	// io.ReadFull would drop a verification error that arrives with the last bytes.
@@ -77,7 +82,7 @@ func (p *Payload) convertReadError(err error) error {
 // WriteContent reads payload and returns the Content for a mutation of name, which must follow
 // within chunkref.PinInterval.
 func (b *Backend) WriteContent(ctx context.Context, name *objects.Name, payload *Payload) (content objects.Content, err error) {
-	if payload.Size > maxInlineSize || payload.IsPart {
+	if !payload.isInline() {
 		content.Extents, err = b.writeChunks(ctx, name, payload)
 	} else {
 		content.Inline, err = payload.readBlock(payload.Size)

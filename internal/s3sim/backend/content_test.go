@@ -107,6 +107,7 @@ func TestConcurrentRequestsGetTheirOwnResults(t *testing.T) {
 			summary, err := backend.Mutate(t.Context(), newBodyPut(index))
 			assert.NoError(t, err)
 			assert.EqualValues(t, len(makeBody(index)), summary.Size)
+			assert.Equal(t, fmt.Sprintf("%x", md5.Sum(makeBody(index))), summary.ETag)
 			assertBody(t, backend, index)
 		})
 	}
@@ -127,7 +128,8 @@ func TestListingsThatOverfillOneBatchAreAllAnswered(t *testing.T) {
 	var clients sync.WaitGroup
 	for index := range 20 {
 		clients.Go(func() {
-			entries, _, err := backend.List(t.Context(), bucket, ListQuery{Prefix: "directory/", Limit: keyCount - index})
+			query := ListQuery{Prefix: "directory/", Limit: keyCount - index}
+			entries, _, err := backend.List(t.Context(), bucket, query)
 			assert.NoError(t, err)
 			assert.Len(t, entries, keyCount-index)
 		})

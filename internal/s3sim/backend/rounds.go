@@ -3,6 +3,7 @@ package backend
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/s3sim/checksum"
 	"duplexfs.dev/duplexfs/internal/s3sim/objects"
 )
 
@@ -43,12 +45,27 @@ func (b *Backend) runWriteRounds(ctx context.Context) {
 	rounds.SetLimit(maxConcurrentRounds)
 	for round := range b.writes.takeRounds(ctx) {
 		rounds.Go(func() error {
+			computeETags(round)
 			b.packBodies(ctx, round)
 			b.distributeRound(round)
 			return nil
 		})
 	}
 	_ = rounds.Wait()
+}
+
+// computeETags sets the ETags that the requests of round have deferred, because MD5 is faster for many bodies.
+func computeETags(round []*submission) {
+	summaries, bodies := make([]*objects.Summary, 0, len(round)), make([][]byte, 0, len(round))
+	for _, pending := range round {
+		version := pending.mutations[0].Version
+		if version != nil && version.Summary.ETag == "" && len(version.Content.Inline) > 0 {
+			summaries, bodies = append(summaries, &version.Summary), append(bodies, version.Content.Inline)
+		}
+	}
+	for index, digest := range checksum.ComputeMD5s(bodies) {
+		summaries[index].ETag = hex.EncodeToString(digest[:])
+	}
 }
 
 // packBodies replaces the inline bodies of round with extents of a pack. If the pack cannot be

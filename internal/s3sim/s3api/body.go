@@ -54,15 +54,24 @@ func (b *timedBody) getCommitDeadline() time.Time {
 // digests computes the ETag of a body and, if algorithm is not nil, its checksum.
 type digests struct {
 	algorithm *checksum.Algorithm
-	// hashes starts with MD5.
-	hashes []hash.Hash
+	// hashes holds those of etag and checksum that are not nil.
+	hashes         []hash.Hash
+	etag, checksum hash.Hash
 }
 
 func newDigests(algorithm *checksum.Algorithm) digests {
+	computed := newDigestsWithoutETag(algorithm)
+	computed.etag = md5.New()
+	computed.hashes = append(computed.hashes, computed.etag)
+	return computed
+}
+
+func newDigestsWithoutETag(algorithm *checksum.Algorithm) digests {
 	if algorithm == nil {
-		return digests{hashes: []hash.Hash{md5.New()}}
+		return digests{}
 	}
-	return digests{algorithm, []hash.Hash{md5.New(), algorithm.NewHash()}}
+	checksum := algorithm.NewHash()
+	return digests{algorithm: algorithm, hashes: []hash.Hash{checksum}, checksum: checksum}
 }
 
 func (d digests) Write(data []byte) (int, error) {
@@ -73,9 +82,11 @@ func (d digests) Write(data []byte) (int, error) {
 }
 
 func (d digests) assignTo(version *objects.Version) {
-	version.Summary.ETag = hex.EncodeToString(d.hashes[0].Sum(nil))
+	if d.etag != nil {
+		version.Summary.ETag = hex.EncodeToString(d.etag.Sum(nil))
+	}
 	if d.algorithm != nil {
-		version.Checksum = objects.Checksum{Algorithm: d.algorithm.Name, Digest: d.hashes[1].Sum(nil)}
+		version.Checksum = objects.Checksum{Algorithm: d.algorithm.Name, Digest: d.checksum.Sum(nil)}
 	}
 }
 
@@ -87,7 +98,7 @@ func (x *exchange) verifyDigests(computed digests, trailer http.Header) error {
 		if err != nil || len(expected) != md5.Size {
 			return s3error.InvalidDigest.Errorf("Content-MD5 is %q, expected 16 bytes in base64.", declared)
 		}
-		if !bytes.Equal(expected, computed.hashes[0].Sum(nil)) {
+		if !bytes.Equal(expected, computed.etag.Sum(nil)) {
 			return s3error.BadDigest.Errorf("The Content-MD5 header does not match the body.")
 		}
 	}
@@ -95,7 +106,7 @@ func (x *exchange) verifyDigests(computed digests, trailer http.Header) error {
 		return nil
 	}
 	name := computed.algorithm.Header
-	return compareChecksum(computed.algorithm, x.getHeader(name)+trailer.Get(name), encodeDigest(computed.hashes[1].Sum(nil)))
+	return compareChecksum(computed.algorithm, x.getHeader(name)+trailer.Get(name), encodeDigest(computed.checksum.Sum(nil)))
 }
 
 func compareChecksum(algorithm *checksum.Algorithm, declared, computed string) error {
@@ -175,8 +186,13 @@ func (x *exchange) receiveContent(version *objects.Version, isPart bool) error {
 	if err != nil {
 		return err
 	}
-	computed := newDigests(algorithm)
-	payload := &backend.Payload{Reader: body, Size: body.Length, Hashes: computed.hashes, IsPart: isPart}
+	payload := &backend.Payload{Reader: body, Size: body.Length, IsPart: isPart}
+	makeDigests := newDigests
+	if payload.CanDeferETag() && !x.request.Header.Has("Content-Md5") {
+		makeDigests = newDigestsWithoutETag
+	}
+	computed := makeDigests(algorithm)
+	payload.Hashes = computed.hashes
 	if version.Content, err = x.Backend.WriteContent(x.ctx, &objects.Name{Bucket: x.bucket.ID, Key: x.key}, payload); err != nil {
 		return err
 	}

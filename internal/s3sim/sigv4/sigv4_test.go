@@ -14,6 +14,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/smithy-go/encoding/httpbinding"
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/http1"
@@ -110,6 +111,15 @@ func TestPresignedURL(t *testing.T) {
 	require.ErrorContains(t, err, "x-amz-meta-extra is present but not signed")
 	_, err = verifyAndRead(httptest.NewRequest(http.MethodDelete, signedURL, nil), "", exampleTime)
 	require.ErrorContains(t, err, string(s3error.SignatureDoesNotMatch))
+}
+
+func TestEscapingAgreesWithTheSDK(t *testing.T) {
+	for octet := range 256 {
+		text := string([]byte{'a', byte(octet)})
+		for _, escapesSlash := range []bool{false, true} {
+			require.Equal(t, httpbinding.EscapePath(text, escapesSlash), escapeText(text, escapesSlash))
+		}
+	}
 }
 
 func FuzzChunkedBody(f *testing.F) {

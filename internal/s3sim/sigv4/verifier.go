@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/aws/smithy-go/encoding/httpbinding"
 	"github.com/maypok86/otter/v2"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/http1"
@@ -229,15 +228,23 @@ func (s *Signature) appendCanonicalRequest(buffer []byte, request *http1.Request
 	return appendStrings(buffer, "\n", s.signedHeaders, "\n", s.payloadHash), err
 }
 
-// escapeText is httpbinding.EscapePath without its allocations for a text that needs no escape.
+// escapeText percent-encodes each byte that RFC 3986 does not list as unreserved.
 func escapeText(text string, escapesSlash bool) string {
+	const digits = "0123456789ABCDEF"
+	escaped := make([]byte, 0, 256)
 	for _, octet := range []byte(text) {
-		isPlain := 'a' <= octet|0x20 && octet|0x20 <= 'z' || '-' <= octet && octet <= '9' || octet == '_'
-		if !isPlain || octet == '/' && escapesSlash {
-			return httpbinding.EscapePath(text, escapesSlash)
+		isLetter := 'a' <= octet|0x20 && octet|0x20 <= 'z'
+		isPlain := isLetter || '-' <= octet && octet <= '9' || octet == '_' || octet == '~'
+		if isPlain && (octet != '/' || !escapesSlash) {
+			escaped = append(escaped, octet)
+		} else {
+			escaped = append(escaped, '%', digits[octet>>4], digits[octet&15])
 		}
 	}
-	return text
+	if len(escaped) == len(text) {
+		return text
+	}
+	return string(escaped)
 }
 
 func (s *Signature) appendCanonicalHeaders(buffer []byte, request *http1.Request) ([]byte, error) {
