@@ -68,7 +68,8 @@ func NewServer(node *shard.Node, config Config) (server *Server, err error) {
 	injector := fault.NewInjector(server.getFaults, func() int { return node.Router().Topology().CountActiveNodes() })
 	server.s3 = s3api.Handler{
 		Region: config.Region, Verifier: verifier, Injector: injector, LostEventLog: config.LostEventLog,
-		Backend: backend.New(node, server.chunks, server.isLocal), Catalog: backend.NewCatalog(node, server.announceRevision),
+		Backend: backend.New(node, server.chunks, server.isLocal),
+		Catalog: backend.NewCatalog(node, server.announceRevision),
 	}
 	server.sqs = sqsapi.Handler{
 		Region: config.Region, Bucket: config.Bucket, Queue: config.Queue, Verifier: verifier, Injector: injector,

@@ -22,10 +22,10 @@ func TestProcessorCountFollowsDemandAndSettles(t *testing.T) {
 
 func TestNodeProcessorCountGrowsFromSaturation(t *testing.T) {
 	const demandedCores = 12
-	count := minNodeProcessorCount
+	count := GatewayPolicy.minProcessorCount
 	for range 5 {
-		count = chooseNodeProcessorCount(count, min(demandedCores, float64(count)))
+		count = GatewayPolicy.chooseProcessorCount(count, min(demandedCores, float64(count)))
 	}
 	require.Equal(t, 20, count)
-	require.Equal(t, minNodeProcessorCount, chooseNodeProcessorCount(count, 0))
+	require.Equal(t, GatewayPolicy.minProcessorCount, GatewayPolicy.chooseProcessorCount(count, 0))
 }

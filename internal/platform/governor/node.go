@@ -9,18 +9,28 @@ import (
 
 const (
 	nodeSampleInterval = 200 * time.Millisecond
-	// minNodeProcessorCount leaves processors for requests while a compaction and a sync run.
-	minNodeProcessorCount = 4
-	// nodeUtilization is the share of its processors that a node should use at its recent peak.
-	nodeUtilization = 0.6
 	// peakDecay halves the recent peak in 7 s, so that the processor count rarely changes.
 	peakDecay         = 0.98
 	nodeHeadroomBytes = 224 << 20
 )
 
+// NodePolicy trades the latency of a node against its CPU time, since each spare processor causes wake-ups.
+type NodePolicy struct {
+	minProcessorCount int
+	// utilization is the share of its processors that the node should use at its recent peak.
+	utilization float64
+}
+
+var (
+	// GatewayPolicy leaves processors for requests while a compaction and a sync run.
+	GatewayPolicy = NodePolicy{minProcessorCount: 4, utilization: 0.6}
+	// StorePolicy suits requests that wait for a round anyway; see journal/decisions/store-front-end.md.
+	StorePolicy = NodePolicy{minProcessorCount: 2, utilization: 0.75}
+)
+
 // StartForNode governs a gateway or store process until stop is called.
-func StartForNode() (stop func()) {
-	g := newGovernor(minNodeProcessorCount, math.MaxInt)
+func StartForNode(policy NodePolicy) (stop func()) {
+	g := newGovernor(policy.minProcessorCount, math.MaxInt)
 	if g == nil {
 		return func() {}
 	}
@@ -37,7 +47,7 @@ func StartForNode() (stop func()) {
 			case <-ticks:
 			}
 			peakCores = max(g.measureUsedCores(), peakDecay*peakCores)
-			g.setProcessorCount(chooseNodeProcessorCount(g.processorCount, peakCores))
+			g.setProcessorCount(policy.chooseProcessorCount(g.processorCount, peakCores))
 			g.setGCPercent(chooseNodeGCPercent(g.readLiveBytes()))
 		}
 	})
@@ -47,12 +57,12 @@ func StartForNode() (stop func()) {
 	}
 }
 
-func chooseNodeProcessorCount(current int, peakCores float64) int {
-	needed := int(math.Ceil(peakCores / nodeUtilization))
+func (p NodePolicy) chooseProcessorCount(current int, peakCores float64) int {
+	needed := int(math.Ceil(peakCores / p.utilization))
 	if needed == current-1 {
 		return current
 	}
-	return max(needed, minNodeProcessorCount)
+	return max(needed, p.minProcessorCount)
 }
 
 func chooseNodeGCPercent(liveBytes uint64) int {

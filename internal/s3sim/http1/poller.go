@@ -56,7 +56,8 @@ func (p *poller) close() {
 func (p *poller) getUptime() time.Duration { return time.Since(p.startTime) }
 
 func (p *poller) watchDescriptor(descriptor int, events uint32) error {
-	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
+	event := &unix.EpollEvent{Events: events, Fd: int32(descriptor)}
+	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, event)
 }
 
 func (p *poller) addSocket(s *socket) error {

@@ -94,12 +94,13 @@ func TestResponsesOnOneConnection(t *testing.T) {
 // The large bodies exceed the kernel's buffers, and the many small ones make the poller batch its events.
 func TestConcurrentClientsGetTheirOwnBodies(t *testing.T) {
 	url := "http://" + startServer(t).Addr().String() + "/echo"
+	large, small := []int{8 << 20}, slices.Repeat([]int{0, 1, 2, 3, 4, 5, 6, 70_000}, 25)
 	var clients sync.WaitGroup
 	for clientIndex := range 16 {
 		clients.Go(func() {
 			client := &http.Client{Transport: &http.Transport{}}
 			defer client.CloseIdleConnections()
-			for _, size := range slices.Concat([]int{8 << 20}, slices.Repeat([]int{0, 1, 2, 3, 4, 5, 6, 70_000}, 25), []int{8 << 20}) {
+			for _, size := range slices.Concat(large, small, large) {
 				expected := bytes.Repeat([]byte{byte(clientIndex)}, size)
 				response, err := client.Post(url, "", bytes.NewReader(expected))
 				if !assert.NoError(t, err) {

@@ -3,7 +3,8 @@ package objects
 import "duplexfs.dev/duplexfs/internal/s3sim/s3error"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple Name Condition Mutation Result Batch BatchResponse session GetRequest GetResponse ReadBatch ReadBatchResponse
+//msgp:vartuple Name Condition Mutation Result Batch BatchResponse session GetRequest GetResponse
+//msgp:vartuple ReadBatch ReadBatchResponse
 //msgp:vartuple ListRequest ListEntry ListResponse UploadRequest UploadResponse Directory EventNumbers Catalog
 //msgp:replace s3error.Code with:string
 //msgp:replace Rank with:uint64

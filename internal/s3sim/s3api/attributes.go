@@ -38,7 +38,8 @@ func (x *exchange) rejectUnsupportedHeaders() error {
 	for _, header := range x.request.Header {
 		name, value := header.Name, header.Value
 		isPublic := name == "X-Amz-Acl" && value != "" && value != "private" && value != "bucket-owner-full-control"
-		if isPublic || slices.ContainsFunc(unsupportedPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) && value != "false" {
+		hasPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+		if isPublic || slices.ContainsFunc(unsupportedPrefixes, hasPrefix) && value != "false" {
 			return s3error.NotImplemented.Errorf("The simulated store does not implement this value of the header %s.", strings.ToLower(name))
 		}
 	}

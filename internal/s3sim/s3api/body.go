@@ -106,7 +106,8 @@ func (x *exchange) verifyDigests(computed digests, trailer http.Header) error {
 		return nil
 	}
 	name := computed.algorithm.Header
-	return compareChecksum(computed.algorithm, x.getHeader(name)+trailer.Get(name), encodeDigest(computed.checksum.Sum(nil)))
+	declared := x.getHeader(name) + trailer.Get(name)
+	return compareChecksum(computed.algorithm, declared, encodeDigest(computed.checksum.Sum(nil)))
 }
 
 func compareChecksum(algorithm *checksum.Algorithm, declared, computed string) error {

@@ -125,9 +125,12 @@ func parseSignature(request *http1.Request, query http1.Fields) (Signature, erro
 	}
 	fields, isSupported := strings.CutPrefix(authorization, algorithm+" ")
 	if !isSupported {
-		return Signature{}, s3error.InvalidRequest.Errorf("The authorization mechanism is not supported. Use %s.", algorithm)
+		return Signature{}, s3error.InvalidRequest.Errorf(
+			"The authorization mechanism is not supported. Use %s.", algorithm)
 	}
-	signature := Signature{timestamp: request.Header.Get("X-Amz-Date"), payloadHash: request.Header.Get("X-Amz-Content-Sha256")}
+	signature := Signature{
+		timestamp: request.Header.Get("X-Amz-Date"), payloadHash: request.Header.Get("X-Amz-Content-Sha256"),
+	}
 	if signature.timestamp == "" {
 		if date, err := mail.ParseDate(request.Header.Get("Date")); err == nil {
 			signature.timestamp = date.UTC().Format(timeFormat)
@@ -144,7 +147,8 @@ func parseSignature(request *http1.Request, query http1.Fields) (Signature, erro
 		}
 	}
 	if signature.credential == "" || signature.signedHeaders == "" || signature.value == "" {
-		return Signature{}, s3error.AuthorizationHeaderMalformed.Errorf("The Authorization header needs Credential, SignedHeaders and Signature.")
+		return Signature{}, s3error.AuthorizationHeaderMalformed.Errorf(
+			"The Authorization header needs Credential, SignedHeaders and Signature.")
 	}
 	return signature, nil
 }
@@ -156,7 +160,8 @@ func parsePresignedURL(request *http1.Request, query http1.Fields) (Signature, e
 	seconds, err := strconv.ParseInt(query.Get("X-Amz-Expires"), 10, 32)
 	expiry := time.Duration(seconds) * time.Second
 	if err != nil || expiry > maxExpiry || query.Get("X-Amz-Algorithm") != algorithm {
-		return Signature{}, s3error.AuthorizationQueryParametersError.Errorf("Expected X-Amz-Algorithm=%s and an X-Amz-Expires of at most %.0f.", algorithm, maxExpiry.Seconds())
+		return Signature{}, s3error.AuthorizationQueryParametersError.Errorf(
+			"Expected X-Amz-Algorithm=%s and an X-Amz-Expires of at most %.0f.", algorithm, maxExpiry.Seconds())
 	}
 	return Signature{
 		credential:    query.Get("X-Amz-Credential"),
@@ -262,7 +267,8 @@ func (s *Signature) appendCanonicalHeaders(buffer []byte, request *http1.Request
 	}
 	for index, header := range request.Header {
 		if !isSigned[index] && needsSignature(header.Name) {
-			return nil, s3error.AccessDenied.Errorf("The header %s is present but not signed.", strings.ToLower(header.Name))
+			return nil, s3error.AccessDenied.Errorf("The header %s is present but not signed.",
+				strings.ToLower(header.Name))
 		}
 	}
 	return buffer, nil
