@@ -47,6 +47,7 @@ func runStore(ctx context.Context, nodeConfig shard.Config, storeConfig s3sim.Co
 		return err
 	}
 	nodeConfig.Registry = statemachine.NewRegistry()
+	nodeConfig.OverlayBytes = s3sim.OverlayBytes
 	s3sim.Register(nodeConfig.Registry)
 	node, err := shard.NewNode(ctx, nodeConfig)
 	if err != nil {

@@ -36,6 +36,10 @@ const (
 	writeCacheBytes = 192 << 20
 )
 
+// OverlayBytes is the shard.Config.OverlayBytes of a store node. Few of its rows are written twice, so a larger
+// overlay would save nothing, and its flush would take the processors from the requests for tenths of a second.
+const OverlayBytes = 2 << 20
+
 var errBucketExists = errors.New("the bucket exists")
 
 // Register adds the state machines of the store to registry.

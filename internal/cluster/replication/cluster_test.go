@@ -165,7 +165,7 @@ func (c *testCluster) startNodes(ids ...NodeID) {
 			Dial:           func(_ context.Context, to NodeID) (net.Conn, error) { return c.dialNode(id, to) },
 			StateMachine:   machine,
 			segmentBytes:   16 << 10,
-			overlayBytes:   32 << 10,
+			OverlayBytes:   32 << 10,
 			clusterVersion: version.Cluster + node.upgradeCount,
 		})
 		require.NoError(c.t, err)

@@ -59,6 +59,8 @@ type Config struct {
 	FS        vfs.FS
 	// CacheBytes is the memory for cached state. The default is 64 MiB.
 	CacheBytes int64
+	// OverlayBytes is the memory in which writes collect before they are flushed. The default is 32 MiB.
+	OverlayBytes int64
 	// Dial opens an authenticated stream, which node must pass to its Runtime.ServePeer.
 	Dial         func(ctx context.Context, node NodeID) (net.Conn, error)
 	StateMachine StateMachine
@@ -69,9 +71,8 @@ type Config struct {
 	// PollOldReads, if set, is disk.FS.PollOldReads.
 	PollOldReads func() bool
 
-	// Tests lower these limits to force log truncation and flushes.
+	// Tests lower segmentBytes to force log truncation.
 	segmentBytes int
-	overlayBytes int64
 	// clusterVersion is version.Cluster, except in tests of upgrades.
 	clusterVersion uint32
 }
@@ -126,7 +127,7 @@ func Open(config Config) (*Runtime, error) {
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, 64<<20)
 	config.segmentBytes = cmp.Or(config.segmentBytes, 16<<20)
-	config.overlayBytes = cmp.Or(config.overlayBytes, 32<<20)
+	config.OverlayBytes = cmp.Or(config.OverlayBytes, 32<<20)
 	config.clusterVersion = cmp.Or(config.clusterVersion, version.Cluster)
 	ctx, cancel := context.WithCancel(context.Background())
 	storage, recovered, err := openStorage(ctx, config)

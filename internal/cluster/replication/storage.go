@@ -134,7 +134,7 @@ func (s *storage) recoverReplicas(ctx context.Context, config Config) (replicas 
 		FS:           s.fs,
 		Directory:    s.fs.PathJoin(s.directory, "state"),
 		CacheBytes:   config.CacheBytes,
-		OverlayBytes: config.overlayBytes,
+		OverlayBytes: config.OverlayBytes,
 		OnFatalError: s.exitOnError,
 	})
 	if err != nil {

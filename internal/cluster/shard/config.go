@@ -46,6 +46,8 @@ type Config struct {
 	DebugListen    string
 	FaultInjection bool
 
+	// OverlayBytes is that of replication.Config.
+	OverlayBytes int64
 	// Scope is the membership.Topology.Scope that this node is configured for.
 	Scope string
 	// Registry holds the state machines. NewNode adds its own operations, so each node needs its

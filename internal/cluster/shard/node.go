@@ -244,6 +244,7 @@ func (n *Node) Run(ctx context.Context) error {
 		Directory:    n.config.DataDirectory,
 		FS:           n.fs,
 		CacheBytes:   n.config.CacheBytes,
+		OverlayBytes: n.config.OverlayBytes,
 		Dial:         n.router.DialStream,
 		StateMachine: (*stateMachine)(n),
 		Witnesses:    n.witnesses,
