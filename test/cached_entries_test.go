@@ -32,8 +32,11 @@ def require_absent(name):
 func TestPathOfACachedDirectoryEndsWithAnotherHostsChange(t *testing.T) {
 	useSharedCluster(t).runPython(cachedDirectories + `
 import shutil
+def rename_away(path):
+    os.rename(path, path + "-new")
+
 for index, delay in enumerate((0, 0, 0.3, 1.2)):
-    for name, change in ((f"renamed{index}", lambda path: os.rename(path, path + "-new")), (f"removed{index}", shutil.rmtree)):
+    for name, change in ((f"renamed{index}", rename_away), (f"removed{index}", shutil.rmtree)):
         cache_directory(name)
         time.sleep(delay)
         change(remote + name)

@@ -219,8 +219,8 @@ func (d *Device) answerRequest(request *buffer) {
 	}
 	d.reportTimeout(header, reply)
 	d.writeNonblocking(reply)
-	isDirectoryEntry := header.Opcode == opcodeLookup && len(reply.bytes) > int(outHeaderBytes) && viewEntry(reply).IsDir()
-	if isDirectoryEntry && clock.Now()-request.startTime > lateReplyDelay {
+	hasEntry := header.Opcode == opcodeLookup && len(reply.bytes) > int(outHeaderBytes)
+	if hasEntry && viewEntry(reply).IsDir() && clock.Now()-request.startTime > lateReplyDelay {
 		d.expireLateEntry(request, viewEntry(reply))
 	}
 }

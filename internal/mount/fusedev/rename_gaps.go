@@ -93,7 +93,8 @@ func (d *Device) AwaitRenameGap(hasEntry func() bool) {
 	openGate := func() { d.renames.changeCloseCount(-1) }
 	d.renames.changeCloseCount(1)
 	pollRenames(func() bool {
-		return hasEntry() && (d.renames.getIdleTime() < renameGap || d.active.hasOlder(clock.Now(), isRenameBetweenDirectories))
+		return hasEntry() &&
+			(d.renames.getIdleTime() < renameGap || d.active.hasOlder(clock.Now(), isRenameBetweenDirectories))
 	})
 	if hasEntry() {
 		time.AfterFunc(renameGap, openGate)

@@ -78,7 +78,7 @@ func (d *Device) startRingProbe(options fuse.MountOptions) {
 		probe.thread.Store(0)
 		switch {
 		case err != nil:
-			slog.Info("io_uring could not be tested, so each open for writing inspects its caller", "error", err)
+			slog.Info("io_uring could not be tested, so writers use the page cache", "error", err)
 		case position == probeBytes:
 			probe.result.Store(uint32(RingPositionAdvances))
 		default:
