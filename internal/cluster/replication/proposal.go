@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -121,9 +122,12 @@ func (r *replica) proposeEntry(proposals []*Proposal, byteCount int) error {
 	if current == nil || current.term != proposals[0].term || current.transferTicks > 0 {
 		return r.runtime.newNotLeaderError(r.group)
 	}
-	data := make([]byte, 0, byteCount)
+	data := slices.Grow(r.runtime.entryBuffer[:0], byteCount)
 	for _, proposal := range proposals {
 		data = appendCommand(data, proposal.command)
+	}
+	if cap(data) <= 2*maxEntryBytes {
+		r.runtime.entryBuffer = data
 	}
 	if r.runtime.writer.isBacklogged || r.raft.Propose(data) != nil {
 		return r.newOverloadedError()

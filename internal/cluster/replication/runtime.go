@@ -115,7 +115,9 @@ type Runtime struct {
 	hasDeferralTimer bool
 	stalls           stallMeter
 
-	clocks        peerClocks
+	clocks peerClocks
+	// entryBuffer is reused for each proposed entry, of which Raft makes its own copy.
+	entryBuffer   []byte
 	storageHealth storageHealth
 }
 

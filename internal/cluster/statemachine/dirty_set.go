@@ -42,7 +42,7 @@ func (s DirtySet) Add(txn *Txn, id uint64) {
 	} else if binary.BigEndian.Uint64(ids[len(ids)-dirtyIDBytes:]) == id {
 		return
 	}
-	extended := append(make([]byte, 0, len(ids)+dirtyIDBytes), ids...)
+	extended := append(txn.AvailableBuffer(), ids...)
 	txn.Set(key, binary.BigEndian.AppendUint64(extended, id))
 }
 

@@ -22,6 +22,8 @@ type Txn interface {
 	Reader
 	// Set copies key and takes ownership of value, which must not be empty.
 	Set(key, value []byte)
+	// AvailableBuffer returns an empty buffer, possibly nil, to which the value of the next Set may be appended.
+	AvailableBuffer() []byte
 	// Delete removes key if it is present.
 	Delete(key []byte)
 }
@@ -91,7 +93,7 @@ func GetUint64(reader Reader, key []byte) uint64 {
 
 // SetUint64 stores number at key.
 func SetUint64(txn Txn, key []byte, number uint64) {
-	txn.Set(key, binary.BigEndian.AppendUint64(nil, number))
+	txn.Set(key, binary.BigEndian.AppendUint64(txn.AvailableBuffer(), number))
 }
 
 // Increment adds 1 to the number stored at key and returns the sum.

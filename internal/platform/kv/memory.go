@@ -36,3 +36,6 @@ func (m *Memory) Set(key, value []byte) { m.tree.ReplaceOrInsert(pair{string(key
 
 // Delete implements Txn.
 func (m *Memory) Delete(key []byte) { m.tree.Delete(pair{key: string(key)}) }
+
+// AvailableBuffer implements Txn.
+func (*Memory) AvailableBuffer() []byte { return nil }

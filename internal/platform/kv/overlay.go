@@ -50,3 +50,6 @@ func (o *Overlay) Set(key, value []byte) { o.writes.Set(key, value) }
 
 // Delete implements Txn.
 func (o *Overlay) Delete(key []byte) { o.writes.Set(key, []byte{}) }
+
+// AvailableBuffer implements Txn.
+func (*Overlay) AvailableBuffer() []byte { return nil }

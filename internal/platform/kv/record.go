@@ -26,5 +26,5 @@ func DecodeRecord[T any](value []byte) *T {
 
 // SetRecord stores the encoding of record at key.
 func SetRecord(txn Txn, key []byte, record wire.Message) {
-	txn.Set(key, wire.Encode(record))
+	txn.Set(key, wire.Append(txn.AvailableBuffer(), record))
 }

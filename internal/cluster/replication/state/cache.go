@@ -3,114 +3,125 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/maphash"
 	"sync"
 )
 
 // A cached record is: serial u64 | key length u16 | value length u16 | key | value.
+// A slot is: tag u16 | position u48, where position counts the bytes of all blocks that its shard has ever had.
 const (
 	cacheShardCount   = 16
 	cacheBlockBytes   = 32 << 10
 	cachedHeaderBytes = 12
 	maxCachedKeyBytes = 2048
-	// cacheIndexBytes estimates the memory of one element of cacheGeneration.offsets.
-	cacheIndexBytes = 24
+	// bytesPerCacheSlot is less than the size of most records, so that few are evicted for the lack of a slot.
+	bytesPerCacheSlot = 96
+	slotsPerBucket    = 8
+	slotBytes         = 8
+	positionBits      = 48
+	positionMask      = 1<<positionBits - 1
 )
 
 // readCache remembers small values, and the absence of keys, as they are in the database. Records
 // are packed into blocks without pointers, so the garbage collector does not scan them. Blocks are
 // never overwritten, so callers may retain values.
-type readCache struct {
-	seed            maphash.Seed
-	generationBytes int
-	shards          [cacheShardCount]cacheShard
-}
+type readCache [cacheShardCount]cacheShard
 
-// cacheShard approximates LRU: a full young generation replaces the old one, and a hit in the old
-// generation is copied to the young one.
+// cacheShard approximates LRU: a new block replaces the oldest, and a hit in the older half is copied to the newest.
 type cacheShard struct {
-	mutex      sync.Mutex
-	young, old cacheGeneration
-}
-
-type cacheGeneration struct {
-	offsets map[uint64]int
-	blocks  [][]byte
+	mutex sync.Mutex
+	// Invariant: a bucket has at most one slot with each tag, and the tag of a used slot is not 0.
+	buckets [][slotsPerBucket]uint64
+	// blocks is a ring, in which the record at a position is in block position/cacheBlockBytes.
+	blocks [][]byte
+	// end is the position of the next record.
+	end uint64
 }
 
 func newReadCache(capacityBytes int) *readCache {
-	return &readCache{seed: maphash.MakeSeed(), generationBytes: capacityBytes / cacheShardCount / 2}
+	cache, slotCount := &readCache{}, capacityBytes/cacheShardCount/(bytesPerCacheSlot+slotBytes)
+	for index := range cache {
+		cache[index].buckets = make([][slotsPerBucket]uint64, max(1, slotCount/slotsPerBucket))
+		cache[index].blocks = make([][]byte, max(2, slotCount*bytesPerCacheSlot/cacheBlockBytes))
+	}
+	return cache
 }
 
-func (c *readCache) lockShard(serial uint64, key []byte) (*cacheShard, uint64) {
-	hash := maphash.Bytes(c.seed, key) + serial
-	shard := &c.shards[hash%cacheShardCount]
+// lockSlot returns the slot that has the tag of hash, or else the one to replace.
+func (c *readCache) lockSlot(hash uint64) (shard *cacheShard, slot *uint64, tag uint64) {
+	shard, tag = &c[hash%cacheShardCount], max(1, hash>>positionBits)
 	shard.mutex.Lock()
-	return shard, hash
+	bucket := &shard.buckets[hash/cacheShardCount%uint64(len(shard.buckets))]
+	slot = &bucket[0]
+	for index := range bucket {
+		if bucket[index]>>positionBits == tag {
+			return shard, &bucket[index], tag
+		}
+		if bucket[index]&positionMask < *slot&positionMask {
+			slot = &bucket[index]
+		}
+	}
+	return shard, slot, tag
 }
 
-// get returns nil and true for a key that is known to be absent.
-func (c *readCache) get(serial uint64, key []byte) (value []byte, found bool) {
-	shard, hash := c.lockShard(serial, key)
+// get returns nil and true for a key that is known to be absent. hash is that of Partition.hashKey.
+func (c *readCache) get(serial, hash uint64, key []byte) (value []byte, found bool) {
+	shard, slot, tag := c.lockSlot(hash)
 	defer shard.mutex.Unlock()
-	if value, found = shard.young.find(hash, serial, key); found {
-		return value, true
-	}
-	if value, found = shard.old.find(hash, serial, key); found {
-		c.insert(shard, hash, serial, key, value)
-	}
-	return value, found
-}
-
-// put records value, or the absence of key if value is nil.
-func (c *readCache) put(serial uint64, key, value []byte) {
-	shard, hash := c.lockShard(serial, key)
-	defer shard.mutex.Unlock()
-	c.insert(shard, hash, serial, key, value)
-}
-
-func (c *readCache) remove(serial uint64, key []byte) {
-	shard, hash := c.lockShard(serial, key)
-	defer shard.mutex.Unlock()
-	delete(shard.young.offsets, hash)
-	delete(shard.old.offsets, hash)
-}
-
-func (c *readCache) insert(shard *cacheShard, hash, serial uint64, key, value []byte) {
-	young := &shard.young
-	if young.offsets == nil || len(young.blocks)*cacheBlockBytes+len(young.offsets)*cacheIndexBytes > c.generationBytes+cacheBlockBytes {
-		shard.old, shard.young = shard.young, cacheGeneration{offsets: make(map[uint64]int, len(young.offsets))}
-	}
-	delete(shard.old.offsets, hash)
-	if len(key) > maxCachedKeyBytes || len(value) >= largeValueBytes {
-		delete(young.offsets, hash)
-		return
-	}
-	last := len(young.blocks) - 1
-	if last < 0 || len(young.blocks[last])+cachedHeaderBytes+len(key)+len(value) > cacheBlockBytes {
-		young.blocks = append(young.blocks, make([]byte, 0, cacheBlockBytes))
-		last++
-	}
-	young.offsets[hash] = last*cacheBlockBytes + len(young.blocks[last])
-	block := binary.LittleEndian.AppendUint64(young.blocks[last], serial)
-	block = binary.LittleEndian.AppendUint16(block, uint16(len(key)))
-	block = binary.LittleEndian.AppendUint16(block, uint16(len(value)))
-	young.blocks[last] = append(append(block, key...), value...)
-}
-
-func (g *cacheGeneration) find(hash, serial uint64, key []byte) ([]byte, bool) {
-	offset, found := g.offsets[hash]
-	if !found {
+	position, blockCount := *slot&positionMask, uint64(len(shard.blocks))
+	age := (shard.end-1)/cacheBlockBytes - position/cacheBlockBytes
+	if *slot>>positionBits != tag || age >= blockCount {
 		return nil, false
 	}
-	record := g.blocks[offset/cacheBlockBytes][offset%cacheBlockBytes:]
+	record := shard.blocks[position/cacheBlockBytes%blockCount][position%cacheBlockBytes:]
 	keyEnd := cachedHeaderBytes + int(binary.LittleEndian.Uint16(record[8:]))
 	valueEnd := keyEnd + int(binary.LittleEndian.Uint16(record[10:]))
 	if binary.LittleEndian.Uint64(record) != serial || !bytes.Equal(record[cachedHeaderBytes:keyEnd], key) {
 		return nil, false
 	}
-	if valueEnd == keyEnd {
-		return nil, true
+	if valueEnd > keyEnd {
+		value = record[keyEnd:valueEnd:valueEnd]
 	}
-	return record[keyEnd:valueEnd:valueEnd], true
+	if age > blockCount/2 {
+		shard.insert(slot, tag, serial, key, value)
+	}
+	return value, true
+}
+
+// put records value, or the absence of key if value is nil.
+func (c *readCache) put(serial, hash uint64, key, value []byte) {
+	if len(key) > maxCachedKeyBytes || len(value) >= largeValueBytes {
+		c.remove(hash)
+		return
+	}
+	shard, slot, tag := c.lockSlot(hash)
+	defer shard.mutex.Unlock()
+	shard.insert(slot, tag, serial, key, value)
+}
+
+func (c *readCache) remove(hash uint64) {
+	shard, slot, tag := c.lockSlot(hash)
+	defer shard.mutex.Unlock()
+	if *slot>>positionBits == tag {
+		*slot = 0
+	}
+}
+
+func (s *cacheShard) insert(slot *uint64, tag, serial uint64, key, value []byte) {
+	size := uint64(cachedHeaderBytes + len(key) + len(value))
+	if s.end+cacheBlockBytes+size > positionMask { // Positions start again.
+		clear(s.buckets)
+		s.end = 0
+	}
+	if offset := s.end % cacheBlockBytes; offset+size > cacheBlockBytes {
+		s.end += cacheBlockBytes - offset
+	}
+	block := &s.blocks[s.end/cacheBlockBytes%uint64(len(s.blocks))]
+	if s.end%cacheBlockBytes == 0 {
+		*block = make([]byte, 0, cacheBlockBytes)
+	}
+	*block = binary.LittleEndian.AppendUint64(*block, serial)
+	*block = binary.LittleEndian.AppendUint16(*block, uint16(len(key)))
+	*block = binary.LittleEndian.AppendUint16(*block, uint16(len(value)))
+	*block = append(append(*block, key...), value...)
+	*slot, s.end = tag<<positionBits|s.end, s.end+size
 }

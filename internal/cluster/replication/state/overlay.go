@@ -1,22 +1,31 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/google/btree"
 )
 
 // writeOverheadBytes estimates the memory of a pendingWrite beyond its key and value.
-const writeOverheadBytes = 112
+const writeOverheadBytes = 128
+
+const (
+	minSlotCount  = 16
+	maxSlabLength = 256
+)
 
 // pendingWrite is the newest value of a key in an overlay. A nil value is a deletion.
 type pendingWrite struct {
-	key   string
-	value []byte
+	key, value []byte
+	// hash is that of Partition.hashKey.
+	hash uint64
+	// writeSetNumber is the last overlay.writeSetCount whose write set has the key.
+	writeSetNumber uint32
 	// below says whether the older layers have the key.
 	below presence
 	// isCopied marks a write of another replica, which this one is unlikely to read.
@@ -51,14 +60,19 @@ func compareWrites(a, b sortedWrite) int {
 	if a.low != b.low {
 		return cmp.Compare(a.low, b.low)
 	}
-	return strings.Compare(a.key, b.key)
+	return bytes.Compare(a.key, b.key)
 }
 
 // overlay holds writes that are not in the database yet. set excludes all other calls, which may be concurrent.
 type overlay struct {
-	byKey     map[string]*pendingWrite
-	writes    []sortedWrite
-	byteCount int64
+	// slots is a hash table with linear probing. Its length is a power of two, and it is at most half full.
+	slots []overlaySlot
+	// slab has the unused elements of the last allocation of writes.
+	slab          []pendingWrite
+	arena         arena
+	writeSetCount uint32
+	writes        []sortedWrite
+	byteCount     int64
 
 	// tree holds those of the first indexedCount writes whose first byte, which names a table, a scan has covered.
 	// Only a scan extends it, so a follower rarely pays for it.
@@ -68,26 +82,84 @@ type overlay struct {
 	isIndexed    [256]bool
 }
 
+// overlaySlot repeats the hash of write, so that a search reads no other write.
+type overlaySlot struct {
+	hash  uint64
+	write *pendingWrite
+}
+
 func newOverlay(expectedCount int) *overlay {
 	return &overlay{
-		byKey: make(map[string]*pendingWrite, expectedCount),
-		tree:  btree.NewG(16, func(a, b sortedWrite) bool { return compareWrites(a, b) < 0 }),
+		slots:  make([]overlaySlot, max(minSlotCount, 1<<bits.Len(uint(2*expectedCount)))),
+		writes: make([]sortedWrite, 0, expectedCount),
+		tree:   btree.NewG(16, func(a, b sortedWrite) bool { return compareWrites(a, b) < 0 }),
 	}
 }
 
-func (o *overlay) set(key, value []byte, below presence) undoRecord {
-	write := o.byKey[string(key)]
-	isNew := write == nil
-	if isNew {
-		write = &pendingWrite{key: string(key), below: below}
-		o.byKey[write.key] = write
-		o.writes = append(o.writes, newSortedWrite(write))
-		o.byteCount += int64(len(key) + writeOverheadBytes)
+// findSlot returns the slot of key, or the empty one in which it belongs.
+func (o *overlay) findSlot(hash uint64, key []byte) *overlaySlot {
+	for index := hash; ; index++ {
+		slot := &o.slots[index&uint64(len(o.slots)-1)]
+		if slot.write == nil || slot.hash == hash && bytes.Equal(slot.write.key, key) {
+			return slot
+		}
 	}
-	o.byteCount += int64(len(value) - len(write.value))
+}
+
+// findWrite returns nil if o is nil or lacks key.
+func (o *overlay) findWrite(hash uint64, key []byte) *pendingWrite {
+	if o == nil {
+		return nil
+	}
+	return o.findSlot(hash, key).write
+}
+
+// set takes ownership of a value above maxArenaValueBytes, and copies any other.
+func (o *overlay) set(hash uint64, key, value []byte, below presence) undoRecord {
+	slot := o.findSlot(hash, key)
+	write, isNew := slot.write, slot.write == nil
+	if isNew {
+		write = o.addWrite(slot, pendingWrite{key: o.arena.copyBytes(key), hash: hash, below: below})
+	}
 	undo := undoRecord{write, write.value, isNew}
+	if len(write.value) > maxArenaValueBytes {
+		o.byteCount -= int64(len(write.value))
+	}
+	o.byteCount += int64(len(value))
 	write.value = slices.Clip(value)
+	if len(value) > 0 && len(value) <= maxArenaValueBytes {
+		write.value = o.arena.copyBytes(value)
+	}
 	return undo
+}
+
+func (o *overlay) addWrite(slot *overlaySlot, added pendingWrite) *pendingWrite {
+	if len(o.slab) == 0 {
+		o.slab = make([]pendingWrite, min(len(o.writes)+1, maxSlabLength))
+	}
+	write := &o.slab[0]
+	*write, *slot, o.slab = added, overlaySlot{added.hash, write}, o.slab[1:]
+	o.writes = append(o.writes, newSortedWrite(write))
+	o.byteCount += int64(len(write.key) + writeOverheadBytes)
+	if 2*len(o.writes) > len(o.slots) {
+		o.growSlots()
+	}
+	return write
+}
+
+func (o *overlay) growSlots() {
+	grown := make([]overlaySlot, 2*len(o.slots))
+	for _, slot := range o.slots {
+		if slot.write == nil {
+			continue
+		}
+		index := slot.hash % uint64(len(grown))
+		for grown[index].write != nil {
+			index = (index + 1) % uint64(len(grown))
+		}
+		grown[index] = slot
+	}
+	o.slots = grown
 }
 
 func (o *overlay) listSorted() []sortedWrite {
@@ -132,7 +204,7 @@ func (o *overlay) indexWrites(writes []sortedWrite, isSelected *[256]bool) {
 // pairs with the overlay. Like scanBelow, it returns false if visit has stopped the scan.
 func (o *overlay) scanRange(start, end []byte, visit visitor, scanBelow func(visitor) bool) bool {
 	cursor := overlayCursor{tree: o.getTree(start, end), end: end}
-	cursor.fillPage(string(start))
+	cursor.fillPage(start)
 	if len(cursor.page) == 0 {
 		return scanBelow(visit)
 	}
@@ -143,12 +215,12 @@ func (o *overlay) scanRange(start, end []byte, visit visitor, scanBelow func(vis
 		return write.value == nil || visit(keyBuffer, write.value)
 	}
 	proceed := scanBelow(func(key, value []byte) bool {
-		for len(cursor.page) > 0 && cursor.page[0].key < string(key) {
+		for len(cursor.page) > 0 && bytes.Compare(cursor.page[0].key, key) < 0 {
 			if !visitNext() {
 				return false
 			}
 		}
-		if len(cursor.page) > 0 && cursor.page[0].key == string(key) {
+		if len(cursor.page) > 0 && bytes.Equal(cursor.page[0].key, key) {
 			return visitNext()
 		}
 		return visit(key, value)
@@ -171,10 +243,10 @@ type overlayCursor struct {
 	pageLength int
 }
 
-func (c *overlayCursor) fillPage(start string) {
+func (c *overlayCursor) fillPage(start []byte) {
 	c.pageLength = min(2*c.pageLength+2, maxPageLength)
 	c.tree.AscendGreaterOrEqual(newSortedWrite(&pendingWrite{key: start}), func(write sortedWrite) bool {
-		if c.end != nil && write.key >= string(c.end) {
+		if c.end != nil && bytes.Compare(write.key, c.end) >= 0 {
 			return false
 		}
 		c.page = append(c.page, write.pendingWrite)
@@ -185,7 +257,7 @@ func (c *overlayCursor) fillPage(start string) {
 func (c *overlayCursor) takeNext() *pendingWrite {
 	write := c.page[0]
 	if c.page = c.page[1:]; len(c.page) == 0 {
-		c.fillPage(write.key + "\x00")
+		c.fillPage(append(write.key, 0))
 	}
 	return write
 }

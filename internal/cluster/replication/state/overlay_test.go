@@ -4,6 +4,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/assert"
 )
 
@@ -11,7 +12,8 @@ func TestConcurrentFirstScansOfTablesSeeEveryWrite(t *testing.T) {
 	const tableCount, rowCount = 16, 200
 	writes := newOverlay(0)
 	for index := range tableCount * rowCount {
-		writes.set([]byte{byte(index % tableCount), byte(index / tableCount)}, []byte{1}, presenceUnknown)
+		key := []byte{byte(index % tableCount), byte(index / tableCount)}
+		writes.set(xxhash.Sum64(key), key, []byte{1}, presenceUnknown)
 	}
 	var scans sync.WaitGroup
 	for table := range byte(tableCount) {

@@ -1,12 +1,17 @@
 package state
 
 import (
+	"hash/maphash"
+	"runtime"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
+
+// batchRowBytes is the most that a row needs in a batch, besides its key and value.
+const batchRowBytes = keyPrefixBytes + 11
 
 // Partition is the state of one replica. It is safe for concurrent use.
 //
@@ -21,6 +26,9 @@ type Partition struct {
 	// serial scopes the read cache, so that a reopened partition sees none of its old entries.
 	serial         uint64
 	lookups, scans iteratorPool
+	// seed makes the hashes of each opened partition differ.
+	seed    maphash.Seed
+	filters keyFilters
 
 	// flushMutex is held throughout a flush, and is acquired before mutex.
 	flushMutex sync.Mutex
@@ -31,6 +39,7 @@ type Partition struct {
 	dirty            bool
 	active, flushing *overlay
 	undoLog          []undoRecord
+	valueBuffer      [maxArenaValueBytes]byte
 }
 
 // OpenPartition returns the partition id, whose stored data must correspond to metadata. A new
@@ -41,6 +50,7 @@ func (s *Store) OpenPartition(id uint32, metadata Metadata) *Partition {
 		store:    s,
 		id:       id,
 		serial:   s.lastSerial.Add(1),
+		seed:     maphash.MakeSeed(),
 		lookups:  newIteratorPool(s),
 		scans:    newIteratorPool(s),
 		metadata: metadata,
@@ -48,6 +58,8 @@ func (s *Store) OpenPartition(id uint32, metadata Metadata) *Partition {
 		active:   newOverlay(0),
 	}
 }
+
+func (p *Partition) hashKey(key []byte) uint64 { return maphash.Bytes(p.seed, key) }
 
 // Read calls read with a consistent view. It returns false, without a call, if the partition is closed.
 func (p *Partition) Read(read func(kv.Reader)) bool {
@@ -87,8 +99,12 @@ func (p *Partition) UpdateEach(updateCount int, update func(int, kv.Txn, *Metada
 	case totalBytes <= limit || ownBytes*p.store.partitionCount.Load() < limit:
 	case totalBytes > 2*limit:
 		p.Flush()
+	case p.store.backgroundFlushCount.Load() > 0 && totalBytes < limit+limit/2:
+		// Simultaneous flushes would take every processor. One at a time also spreads the next ones evenly.
 	case p.flushMutex.TryLock():
+		p.store.backgroundFlushCount.Add(1)
 		go func() {
+			defer p.store.backgroundFlushCount.Add(-1)
 			defer p.flushMutex.Unlock()
 			p.flushLocked()
 		}()
@@ -110,9 +126,13 @@ func (p *Partition) flushLocked() Metadata {
 	if p.closed {
 		return Metadata{}
 	}
+	p.mutex.RLock()
+	expectedCount := len(p.active.writes)
+	p.mutex.RUnlock()
+	next := newOverlay(expectedCount * 3 / 4)
 	p.mutex.Lock()
 	flushing, metadata, dirty := p.active, p.metadata, p.dirty
-	p.active, p.flushing, p.dirty = newOverlay(len(flushing.writes)/2), flushing, false
+	p.active, p.flushing, p.dirty = next, flushing, false
 	p.mutex.Unlock()
 
 	if dirty {
@@ -127,29 +147,42 @@ func (p *Partition) flushLocked() Metadata {
 }
 
 func (p *Partition) writeOverlay(flushing *overlay, metadata Metadata) {
-	batch := p.store.database.NewBatchWithSize(int(flushing.byteCount) + len(metadata.Replica) + writeOverheadBytes)
+	writes, byteCount := flushing.listSorted(), len(metadata.Replica)+writeOverheadBytes
+	for _, write := range writes {
+		byteCount += batchRowBytes + len(write.key) + len(write.value)
+	}
+	batch := p.store.database.NewBatchWithSize(byteCount)
 	defer batch.Close()
 	p.store.failOnError(batch.Set(makeKey(p.id, sectionMetadata, nil), metadata.encode(), nil))
 	storedKey := makeKey(p.id, sectionData, nil)
-	for _, write := range flushing.listSorted() {
+	for index, write := range writes {
+		yieldPeriodically(index + 1)
 		storedKey = append(storedKey[:keyPrefixBytes], write.key...)
-		key := storedKey[keyPrefixBytes:]
+		hash, key := write.hash, write.key
 		switch {
 		case write.value != nil:
+			p.filters.addFlushedKey(hash, key)
 			p.store.failOnError(batch.Set(storedKey, write.value, nil))
-		case write.below == presenceAbsent, write.below == presenceUnknown && p.getStored(key) == nil:
+		case write.below == presenceAbsent, write.below == presenceUnknown && p.getStored(hash, key) == nil:
 			// A short-lived key leaves no tombstone for scans to skip.
 			continue
 		default:
 			p.store.failOnError(batch.Delete(storedKey, nil))
 		}
 		if write.isCopied {
-			p.store.cache.remove(p.serial, key)
+			p.store.cache.remove(hash)
 		} else {
-			p.store.cache.put(p.serial, key, write.value)
+			p.store.cache.put(p.serial, hash, key, write.value)
 		}
 	}
 	p.store.failOnError(batch.Commit(pebble.NoSync))
+}
+
+// yieldPeriodically follows each row of background work, which the scheduler would otherwise run for 10 ms.
+func yieldPeriodically(rowCount int) {
+	if rowCount%rowsPerYield == 0 {
+		runtime.Gosched()
+	}
 }
 
 func (p *Partition) releaseOverlay(released *overlay) {
@@ -160,6 +193,9 @@ func (p *Partition) releaseOverlay(released *overlay) {
 
 // Close waits for running calls and flushes, and discards the overlay.
 func (p *Partition) Close() {
+	p.filters.isClosing.Store(true)
+	p.filters.buildMutex.Lock()
+	defer p.filters.buildMutex.Unlock()
 	p.flushMutex.Lock()
 	defer p.flushMutex.Unlock()
 	p.mutex.Lock()
@@ -168,5 +204,8 @@ func (p *Partition) Close() {
 		p.store.partitionCount.Add(-1)
 		p.releaseOverlay(p.active)
 		p.closed, p.active = true, nil
+		for index := range p.filters.tables {
+			p.replaceFilter(&p.filters.tables[index], nil)
+		}
 	}
 }

@@ -33,7 +33,7 @@ func listPairs(reader kv.Reader, start, end []byte, limit int) (pairs [][2]strin
 
 func TestPartitionAgreesWithAnInMemoryModel(t *testing.T) {
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 0, 2)
-	sizes := rapid.SampledFrom([]int{0, 0, 1, 100, largeValueBytes})
+	sizes := rapid.SampledFrom([]int{0, 0, 1, 100, largeValueBytes, maxArenaValueBytes + 1})
 	rapid.Check(t, func(t *rapid.T) {
 		fs := vfs.NewCrashableMem()
 		store, _ := openStore(t, fs)
@@ -63,7 +63,8 @@ func TestPartitionAgreesWithAnInMemoryModel(t *testing.T) {
 							if valueSizes[index] == 0 {
 								target.Delete(key)
 							} else {
-								target.Set(key, bytes.Repeat([]byte{byte(metadata.Index)}, valueSizes[index]))
+								value := bytes.Repeat([]byte{byte(metadata.Index)}, valueSizes[index])
+								target.Set(key, append(target.AvailableBuffer(), value...))
 							}
 						}
 					}
@@ -78,6 +79,11 @@ func TestPartitionAgreesWithAnInMemoryModel(t *testing.T) {
 						require.Equal(t, versions[len(versions)-1].Get(key), reader.Get(key))
 					}
 				})
+			},
+			"build filter": func(t *rapid.T) {
+				partition.filters.buildMutex.Lock()
+				defer partition.filters.buildMutex.Unlock()
+				partition.buildFilter(rapid.SampledFrom([]byte{0, 1, 0xff}).Draw(t, "table"))
 			},
 			"flush": func(*rapid.T) { partition.Flush() },
 			"sync": func(t *rapid.T) {
@@ -167,8 +173,8 @@ func TestOverlayAndReadCacheStayBounded(t *testing.T) {
 			require.LessOrEqual(t, store.overlayBytes.Load(), 3*store.config.OverlayBytes)
 		}
 	}
-	for index := range store.cache.shards {
-		shard := &store.cache.shards[index]
-		require.LessOrEqual(t, len(shard.young.blocks)+len(shard.old.blocks), 4)
+	for index := range store.cache {
+		require.LessOrEqual(t, len(store.cache[index].blocks), 4)
 	}
+	require.GreaterOrEqual(t, store.filterBytes.Load(), int64(0))
 }

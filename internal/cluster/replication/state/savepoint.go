@@ -9,19 +9,23 @@ type undoRecord struct {
 }
 
 func (t *transaction) writeKey(key, value []byte) {
-	undo := t.active.set(key, value, presenceLikely)
+	hash := (*Partition)(t).hashKey(key)
+	undo := t.active.set(hash, key, value, presenceLikely)
 	if undo.isNew && value != nil {
-		undo.write.below = t.getPresenceBelowActive(key)
+		undo.write.below = t.getPresenceBelowActive(hash, key)
 	}
 	t.undoLog = append(t.undoLog, undo)
 }
 
 // getPresenceBelowActive does not read the database. Most keys are read just before they are written.
-func (t *transaction) getPresenceBelowActive(key []byte) presence {
-	if t.flushing != nil && t.flushing.byKey[string(key)] != nil {
+func (t *transaction) getPresenceBelowActive(hash uint64, key []byte) presence {
+	if t.flushing.findWrite(hash, key) != nil {
 		return presenceUnknown
 	}
-	switch value, isCached := t.store.cache.get(t.serial, key); {
+	if t.filters.isAbsent(hash, key) {
+		return presenceAbsent
+	}
+	switch value, isCached := t.store.cache.get(t.serial, hash, key); {
 	case !isCached:
 		return presenceUnknown
 	case value == nil:
@@ -37,11 +41,11 @@ func (t *transaction) GetSavepoint() int { return len(t.undoLog) }
 func (t *transaction) RevertTo(savepoint int) {
 	for index := len(t.undoLog) - 1; index >= savepoint; index-- {
 		undo := t.undoLog[index]
-		key := []byte(undo.write.key)
+		hash, key := undo.write.hash, undo.write.key
 		if undo.isNew {
-			undo.previous = t.getBelowActive(key)
+			undo.previous = t.getBelowActive(hash, key)
 		}
-		t.active.set(key, undo.previous, presenceLikely)
+		t.active.set(hash, key, undo.previous, presenceLikely)
 	}
 	t.discardUndoFrom(savepoint)
 }

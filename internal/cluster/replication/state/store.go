@@ -40,7 +40,7 @@ const (
 type Config struct {
 	FS        vfs.FS
 	Directory string
-	// CacheBytes is divided between the block cache and the read cache.
+	// CacheBytes is divided between the block cache, the read cache and the key filters.
 	CacheBytes int64
 	// OverlayBytes is the sum of the overlays at which flushes start.
 	OverlayBytes int64
@@ -59,9 +59,12 @@ type Store struct {
 	scrubKey []byte
 
 	// isOpen is set once corruption can no longer be returned by Open.
-	isOpen         atomic.Bool
-	overlayBytes   atomic.Int64
-	partitionCount atomic.Int64
+	isOpen               atomic.Bool
+	overlayBytes         atomic.Int64
+	partitionCount       atomic.Int64
+	backgroundFlushCount atomic.Int64
+	// filterBytes is the memory that remains for key filters.
+	filterBytes atomic.Int64
 	// waitingWriteCount is the number of writes that wait for disk space.
 	waitingWriteCount atomic.Int64
 	// lastSerial numbers opened partitions and staged files.
@@ -82,6 +85,7 @@ func markCorruption(err error) error {
 // ends, writes wait out a full disk.
 func Open(ctx context.Context, config Config) (*Store, map[uint32]Metadata, error) {
 	store := &Store{ctx: ctx, config: config, cache: newReadCache(int(config.CacheBytes / 4))}
+	store.filterBytes.Store(config.CacheBytes / 8)
 	store.options = store.buildOptions()
 	staging := store.getStagingDirectory()
 	err := errors.Join(config.FS.RemoveAll(staging), config.FS.MkdirAll(staging, 0o700))
@@ -116,7 +120,7 @@ func (s *Store) buildOptions() *pebble.Options {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		// Pebble subtracts its active and its spare memtable from the cache.
-		CacheSize:                   config.CacheBytes - config.CacheBytes/4 + 2*memtableBytes,
+		CacheSize:                   config.CacheBytes*5/8 + 2*memtableBytes,
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       2 * sublevelCount,

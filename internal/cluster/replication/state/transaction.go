@@ -11,20 +11,24 @@ import (
 type transaction Partition
 
 func (t *transaction) Get(key []byte) []byte {
-	if write := t.active.byKey[string(key)]; write != nil {
+	hash := (*Partition)(t).hashKey(key)
+	write := t.active.findWrite(hash, key)
+	if write != nil {
 		return write.value
 	}
-	return t.getBelowActive(key)
+	return t.getBelowActive(hash, key)
 }
 
-func (t *transaction) getBelowActive(key []byte) []byte {
-	if t.flushing != nil {
-		if write := t.flushing.byKey[string(key)]; write != nil {
-			return write.value
-		}
+func (t *transaction) getBelowActive(hash uint64, key []byte) []byte {
+	write := t.flushing.findWrite(hash, key)
+	if write != nil {
+		return write.value
 	}
-	return (*Partition)(t).getStored(key)
+	return (*Partition)(t).getStored(hash, key)
 }
+
+// AvailableBuffer is safe to reuse, because the overlay copies each value that fits into it.
+func (t *transaction) AvailableBuffer() []byte { return t.valueBuffer[:0] }
 
 func (t *transaction) Set(key, value []byte) { t.writeKey(key, value) }
 
@@ -48,9 +52,12 @@ const minPrefetchCount = 4
 
 // Prefetch fills the read cache with one scan; see kv.Prefetch. It gives up where keys are sparse.
 func (t *transaction) Prefetch(keys [][]byte) {
+	p := (*Partition)(t)
 	// A flush updates the cache for the keys of its overlay, and must not be overtaken.
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
-		return t.active.byKey[string(key)] != nil || t.flushing != nil && t.flushing.byKey[string(key)] != nil
+		hash := p.hashKey(key)
+		return t.active.findWrite(hash, key) != nil || t.flushing.findWrite(hash, key) != nil ||
+			t.filters.isAbsent(hash, key)
 	})
 	slices.SortFunc(keys, bytes.Compare)
 	if keys = slices.CompactFunc(keys, bytes.Equal); len(keys) < minPrefetchCount {
@@ -59,32 +66,37 @@ func (t *transaction) Prefetch(keys [][]byte) {
 	rowLimit, end := 3*len(keys), append(slices.Clip(keys[len(keys)-1]), 0)
 	cacheRow := func(key, value []byte) bool {
 		for ; len(keys) > 0 && bytes.Compare(keys[0], key) < 0; keys = keys[1:] {
-			t.store.cache.put(t.serial, keys[0], nil)
+			t.store.cache.put(t.serial, p.hashKey(keys[0]), keys[0], nil)
 		}
 		if len(keys) > 0 && bytes.Equal(keys[0], key) {
-			t.store.cache.put(t.serial, key, value)
+			t.store.cache.put(t.serial, p.hashKey(key), key, value)
 			keys = keys[1:]
 		}
 		rowLimit--
 		return rowLimit > 0
 	}
-	if (*Partition)(t).scanStored(keys[0], end, cacheRow) {
+	if p.scanStored(keys[0], end, cacheRow) {
 		cacheRow(end, nil)
 	}
 }
 
 // getStored returns the value of key below the overlays.
-func (p *Partition) getStored(key []byte) []byte {
-	value, found := p.store.cache.get(p.serial, key)
+func (p *Partition) getStored(hash uint64, key []byte) []byte {
+	if p.filters.isAbsent(hash, key) {
+		return nil
+	}
+	value, found := p.store.cache.get(p.serial, hash, key)
 	if found {
 		return value
 	}
 	iterator := p.lookups.acquire(p.id)
 	if iterator.SeekPrefixGE(makeKey(p.id, sectionData, key)) {
 		value = p.store.copyValue(iterator)
+	} else {
+		p.countFutileLookup(key)
 	}
 	p.lookups.release(iterator)
-	p.store.cache.put(p.serial, key, value)
+	p.store.cache.put(p.serial, hash, key, value)
 	return value
 }
 

@@ -60,14 +60,14 @@ func CountWrites(txn kv.Txn) int { return len(txn.(*transaction).undoLog) }
 
 // AppendWrites appends the write set of a running Partition.Update, which applies entry, to encoded.
 func AppendWrites(encoded []byte, txn kv.Txn, entry []byte) []byte {
-	log, searchOffset := txn.(*transaction).undoLog, 0
-	isEncoded := make(map[*pendingWrite]bool, len(log))
+	log, active, searchOffset := txn.(*transaction).undoLog, txn.(*transaction).active, 0
+	active.writeSetCount++
 	for _, undo := range log {
 		write, flags := undo.write, presenceLikely
-		if isEncoded[write] {
+		if write.writeSetNumber == active.writeSetCount {
 			continue
 		}
-		isEncoded[write] = true
+		write.writeSetNumber = active.writeSetCount
 		if undo.isNew {
 			flags = write.below
 		} else if undo.previous == nil {
@@ -90,7 +90,7 @@ func AppendWrites(encoded []byte, txn kv.Txn, entry []byte) []byte {
 // that of the other one before it. It retains neither encoded nor entry.
 func ApplyWrites(txn kv.Txn, encoded, entry []byte) {
 	readUint32 := func(offset int) uint32 { return binary.LittleEndian.Uint32(encoded[offset:]) }
-	for active := txn.(*transaction).active; len(encoded) > 0; {
+	for p := (*Partition)(txn.(*transaction)); len(encoded) > 0; {
 		keyEnd := writeHeaderBytes + readUint32(0)
 		literalEnd := keyEnd + readUint32(4)
 		flags, key, literal := presence(encoded[writeHeaderBytes-1]), encoded[writeHeaderBytes:keyEnd], encoded[keyEnd:literalEnd]
@@ -98,9 +98,11 @@ func ApplyWrites(txn kv.Txn, encoded, entry []byte) {
 		if encoded = encoded[literalEnd:]; flags&flagHasSpan != 0 {
 			value = slices.Concat(literal[:readUint32(0)], entry[readUint32(4):][:readUint32(8)], literal[readUint32(0):])
 			encoded = encoded[spanBytes:]
-		} else if len(literal) > 0 {
+		} else if len(literal) > maxArenaValueBytes {
 			value = bytes.Clone(literal)
+		} else if len(literal) > 0 {
+			value = literal
 		}
-		active.set(key, value, flags&^flagHasSpan).write.isCopied = true
+		p.active.set(p.hashKey(key), key, value, flags&^flagHasSpan).write.isCopied = true
 	}
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"context"
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,7 +12,8 @@ import (
 )
 
 func newDetachedTransaction() *transaction {
-	return &transaction{store: &Store{ctx: context.Background(), cache: newReadCache(1 << 20)}, active: newOverlay(0)}
+	store := &Store{ctx: context.Background(), cache: newReadCache(1 << 20)}
+	return &transaction{seed: maphash.MakeSeed(), store: store, active: newOverlay(0)}
 }
 
 func TestWriteSetRestoresValuesFromTheEntry(t *testing.T) {

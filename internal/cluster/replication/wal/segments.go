@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -21,6 +22,8 @@ const (
 	zeroFillBytes      = 512 << 10
 	maxSmallBatchBytes = 64 << 10
 )
+
+var getZeros = sync.OnceValue(func() []byte { return growAligned(nil, zeroFillBytes) })
 
 // segmentFiles is the part of the log that belongs to the caller of Batch.Write.
 type segmentFiles struct {
@@ -48,7 +51,7 @@ func (s *segmentFiles) write(segment uint32, offset int, data []byte) error {
 		return err
 	}
 	if end := int64(offset + len(data)); end > s.currentBytes && len(data) <= maxSmallBatchBytes && disk.CheckReserve(s.fs, s.directory, zeroFillBytes) == nil {
-		zeros := growAligned(nil, zeroFillBytes)[:max(0, min(zeroFillBytes, int64(s.segmentBytes)-end))]
+		zeros := getZeros()[:max(0, min(zeroFillBytes, int64(s.segmentBytes)-end))]
 		if _, err := s.current.WriteAt(zeros, end); err != nil {
 			return err
 		}
