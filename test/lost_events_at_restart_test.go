@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,4 +60,23 @@ func TestCheckOfALostEventSurvivesTheCrashOfItsHostAndItsGateway(t *testing.T) {
 	f.setStoreFaults(control.Faults{})
 	require.NoError(t, f.cluster.RestartAll(t.Context()))
 	f.waitForOutput(f.startProcess(0), "cat doc", "new")
+}
+
+func TestChecksBeyondTheirRateDelayNoLookupAndAreReported(t *testing.T) {
+	f := startMinimalCluster(t, "--check-rate=1")
+	f.waitForMeasuredFeed()
+	const lookUpAbsentNames = "for index in $(seq 200); do test ! -e absent$index; done"
+	f.hosts[0].runScript("ls; " + lookUpAbsentNames)
+	f.waitUntil(func() error {
+		return checkMetric(f.cluster.Info.Gateways[0].DebugAddress, "duplexfs_unstored_name_checks", 0)
+	})
+	f.restartFirstGateway() // It makes the checks due.
+	f.waitForClusterStatus(func(report *admin.Status) bool {
+		return strings.Contains(strings.Join(report.Actions, "\n"), "Raise --check-rate, which is 1,")
+	})
+	f.applyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{"HeadObject", "ListObjectVersions"},
+		KeyPrefix: f.bucket.Prefix + "absent",
+	})
+	f.hosts[0].runScript(lookUpAbsentNames)
 }

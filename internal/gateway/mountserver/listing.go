@@ -34,7 +34,12 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 	}
 	reply, err := c.readSharedPage(ctx, query)
 	isAuthorized := err == nil || status.Is(err, status.Unlisted)
-	if request.After == "" && (isAuthorized && request.CheckBucket || err == nil && !c.Syncer.NoteListing(request.Directory)) {
+	needsCheck := isAuthorized && request.CheckBucket
+	if request.After == "" && err == nil && !needsCheck {
+		c.Syncer.NoteListing(request.Directory)
+		needsCheck = c.Syncer.NeedsCheck(model.Location{Directory: request.Directory})
+	}
+	if request.After == "" && needsCheck {
 		if err = c.Syncer.ListDirectory(ctx, request.Directory, true); err == nil && request.CheckBucket {
 			err = c.Syncer.PruneSubdirectories(ctx, request.Directory)
 		}

@@ -66,7 +66,6 @@ func (c *call) removeWithPage(ctx context.Context, request *protocol.RemovalWith
 	return reply, nil
 }
 
-// checkUsedNames returns late while the checks are behind, and the host then stops using pages.
 func (s *Server) checkUsedNames(ctx context.Context, conn *rpc.Conn, request *protocol.UsedNames) (*wire.Empty, error) {
 	if count := len(request.Locations); count > protocol.MaxUsedNameCount {
 		return nil, status.Errorf(status.InvalidArgument, "the report has %d names, the limit is %d", count, protocol.MaxUsedNameCount)
@@ -80,7 +79,8 @@ func (s *Server) checkUsedNames(ctx context.Context, conn *rpc.Conn, request *pr
 		}
 		if err == nil {
 			s.recordLoad(conn.Identity(), &protocol.LookupRequest{Location: location})
-			authorized, err = location.Directory, s.checkUsedName(ctx, location, request.IsOverdue)
+			authorized = location.Directory
+			s.noteUsedName(location, request.IsOverdue)
 		}
 		// The directory may have been removed, or moved out of the host's prefix.
 		if err != nil && !status.Is(err, status.Stale) && !status.Is(err, status.PermissionDenied) {
@@ -90,14 +90,14 @@ func (s *Server) checkUsedNames(ctx context.Context, conn *rpc.Conn, request *pr
 	return nil, nil
 }
 
-func (s *Server) checkUsedName(ctx context.Context, location model.Location, isOverdue bool) error {
+func (s *Server) noteUsedName(location model.Location, isOverdue bool) {
 	switch {
 	case location.Directory == model.RootParent, location.Name != "" && !keymap.IsCanonical(location.Name):
-	case isOverdue && s.Syncer.NoteOverdue(location):
-	case location.Name == "" && (isOverdue || !s.Syncer.NoteListing(location.Directory)):
-		return s.Syncer.ListDirectory(ctx, location.Directory, true)
-	case location.Name != "" && (isOverdue || !s.Syncer.NoteOpen(location)):
-		return s.Syncer.CheckName(ctx, location)
+	case isOverdue:
+		s.Syncer.NoteOverdue(location)
+	case location.Name == "":
+		s.Syncer.NoteListing(location.Directory)
+	default: // If the name was absent from a page, the check of that listing covers its prefix.
+		s.Syncer.NoteOpen(location, false)
 	}
-	return nil
 }

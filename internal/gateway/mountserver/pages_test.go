@@ -56,16 +56,13 @@ func (s *fakeSyncer) NeedsCheck(model.Location) bool                            
 
 func (*fakeSyncer) CheckNameLength(string, model.Kind) error { return nil }
 
-func (s *fakeSyncer) NoteOverdue(location model.Location) bool { return s.NoteOpen(location) }
+func (s *fakeSyncer) NoteOverdue(location model.Location) { s.NoteOpen(location, false) }
 
-func (s *fakeSyncer) NoteListing(directory model.InodeID) bool {
-	return s.NoteOpen(model.Location{Directory: directory})
+func (s *fakeSyncer) NoteListing(directory model.InodeID) {
+	s.NoteOpen(model.Location{Directory: directory}, false)
 }
 
-func (s *fakeSyncer) NoteOpen(location model.Location) bool {
-	s.usedNames.Store(location, true)
-	return true
-}
+func (s *fakeSyncer) NoteOpen(location model.Location, _ bool) { s.usedNames.Store(location, true) }
 
 // fixture is one host of a cluster in this process.
 type fixture struct {

@@ -86,8 +86,10 @@ func (c *call) findEntry(ctx context.Context, location model.Location, checkBuck
 	needsCheck := status.Is(err, status.Unlisted)
 	if !skipsBucket && (err == nil || status.Is(err, status.NotFound)) {
 		// A mount can open a file with the reply to any lookup. It reports the leased directories that need a check.
-		isLeased := err == nil && isLeasable(&result.Reply.Snapshot.Stat)
-		needsCheck = checkBucket || c.Syncer.NeedsCheck(location) || !isLeased && !c.Syncer.NoteOpen(location)
+		needsCheck = checkBucket || c.Syncer.NeedsCheck(location)
+		if !needsCheck && (err != nil || !isLeasable(&result.Reply.Snapshot.Stat)) {
+			c.Syncer.NoteOpen(location, err != nil)
+		}
 	}
 	query.Origin.NamesChecked = true
 	for ; needsCheck; needsCheck = err == nil && result.Reply.Snapshot.Stat.PermissionSource == model.PermissionsUnknown {

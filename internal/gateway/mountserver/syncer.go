@@ -37,14 +37,12 @@ type Syncer interface {
 	CheckDirectoryName(ctx context.Context, location model.Location) error
 	// CheckSubdirectoryNames is CheckDirectoryName for each directory below directory, which is imported, if that had prefix.
 	CheckSubdirectoryNames(ctx context.Context, directory model.InodeID, prefix string) error
-	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event.
-	// It does not block, and reports false if the caller must use CheckName instead.
-	NoteOpen(location model.Location) bool
+	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event. It does not block.
+	NoteOpen(location model.Location, isAbsent bool)
 	// NoteOverdue is NoteOpen or NoteListing for a check that must not wait.
-	NoteOverdue(location model.Location) bool
-	// NoteListing is NoteOpen for a directory that a host lists. It reports false if the caller must
-	// use ListDirectory with refresh, as it must also while imports are late.
-	NoteListing(directory model.InodeID) bool
+	NoteOverdue(location model.Location)
+	// NoteListing is NoteOpen for a directory that a host lists.
+	NoteListing(directory model.InodeID)
 	// ImportSubtree returns once directory and all its descendants are listed.
 	ImportSubtree(ctx context.Context, directory model.InodeID) error
 	// AwaitExport returns once every change of file that preceded the call is in the bucket.
@@ -73,6 +71,7 @@ type Syncer interface {
 	// AdmitExport is Admit for a change of a file of fileSize bytes in directory. It also waits while
 	// the export backlog of such files is too long.
 	AdmitExport(ctx context.Context, shard statemachine.ShardID, directory model.InodeID, fileSize uint64) error
-	// NeedsCheck reports whether imports are so late that a read of location must use CheckName.
+	// NeedsCheck reports whether imports are so late that a read of location must use CheckName or, if it has
+	// no name, ListDirectory with refresh.
 	NeedsCheck(location model.Location) bool
 }

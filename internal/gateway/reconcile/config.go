@@ -24,7 +24,9 @@ type Config struct {
 	ScanRate    int
 	// EagerImportRate is the number of events per second that are imported at once, each with its own requests.
 	EagerImportRate int
-	RaceWindow      engine.RaceWindow
+	// CheckRate bounds the checks of used names and listings per second.
+	CheckRate  int
+	RaceWindow engine.RaceWindow
 
 	PermissionCheckInterval time.Duration
 }
@@ -37,6 +39,7 @@ func NewConfig() Config {
 		ExportDelay: 250 * time.Millisecond,
 		ScanRate:    5000,
 
+		CheckRate:               5000,
 		EagerImportRate:         20,
 		PermissionCheckInterval: 6 * time.Hour,
 	}
@@ -56,6 +59,8 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 	flags.DurationVar(&config.RaceWindow.PerMiB, "race-window-per-mib", config.RaceWindow.PerMiB, "addition to --race-window for each MiB of the PUT")
 	flags.IntVar(&config.EagerImportRate, "eager-import-rate", config.EagerImportRate,
 		"events per second that this gateway imports at once; further new keys get their attributes on first use")
+	flags.IntVar(&config.CheckRate, "check-rate", config.CheckRate,
+		"used names and directories per second that this gateway checks for lost events")
 	flags.Bool("trust-events", false, "")
 	_ = flags.MarkDeprecated("trust-events", "it has no effect; see --eager-import-rate") // The flag exists.
 	flags.DurationVar(&config.PermissionCheckInterval, "permission-check-interval", config.PermissionCheckInterval, "time between searches for private files whose objects lack their permissions; keep it below the lifetime of noncurrent versions")
@@ -65,6 +70,8 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 // Validate checks the ranges of the settings.
 func (c *Config) Validate() error {
 	switch {
+	case c.CheckRate < 1:
+		return fmt.Errorf("--check-rate is %d; it must be at least 1", c.CheckRate)
 	case c.EagerImportRate < 0:
 		return fmt.Errorf("--eager-import-rate is %d; it must not be negative", c.EagerImportRate)
 	case c.ExportDelay < 0 || c.ExportDelay > maxExportDelay:

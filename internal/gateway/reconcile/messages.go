@@ -110,4 +110,7 @@ type NodeStatus struct {
 	// ThrottledRate is the exports per second to which SlowDown limits the keys below ThrottledPrefix, or 0.
 	ThrottledRate   float64
 	ThrottledPrefix string
+	// CheckDelay is how long the oldest check for lost events has been due. CheckRate is Config.CheckRate.
+	CheckDelay time.Duration
+	CheckRate  int
 }

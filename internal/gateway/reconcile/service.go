@@ -79,7 +79,7 @@ type Service struct {
 	auditedVersions *otter.Cache[uint64, struct{}]
 	ownVersions     ownVersions
 
-	eagerImportLimiter *rate.Limiter
+	eagerImportLimiter, checkLimiter, fullCheckLimiter *rate.Limiter
 	// readPositions holds the name that a host has last had verified in a directory.
 	readPositions *otter.Cache[model.InodeID, string]
 
@@ -116,6 +116,8 @@ func New(config Config, dependencies Dependencies) *Service {
 	}
 	eagerRate := float64(config.EagerImportRate)
 	s.eagerImportLimiter = rate.NewLimiter(rate.Limit(eagerRate), int(eagerRate*eagerImportBurst.Seconds()))
+	s.checkLimiter = rate.NewLimiter(rate.Limit(config.CheckRate), 1+config.CheckRate/int(time.Second/checkInterval/2))
+	s.fullCheckLimiter = rate.NewLimiter(fullCheckRate, fullCheckBurst)
 	s.readPositions = otter.Must(&otter.Options[model.InodeID, string]{MaximumSize: maxReadPositionCount})
 	s.engine.IsNameInUse = s.usedNames.hasName
 	s.store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, newUploadMonitor(s))

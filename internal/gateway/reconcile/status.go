@@ -50,6 +50,7 @@ func (s *Service) GetStatus(ctx context.Context) *NodeStatus {
 	report.FailingDownloads, report.FailingListings = FailingReads(downloads), FailingReads(listings)
 	report.CanaryWriteFailure, report.CanaryRemovalFailure = s.health.GetCanaryFailures()
 	report.ThrottledPrefix, report.ThrottledRate = s.workers.throttle.GetPacing()
+	report.CheckDelay, report.CheckRate = max(s.usedNames.getDelay(), s.overdueNames.getDelay()), s.config.CheckRate
 	if s.node.IsWithdrawn() {
 		report.IsFeedLagKnown = true // This gateway takes no events, and may be cut off from the sender of canaries.
 	} else if report.HasFeed {
@@ -141,6 +142,7 @@ func (s *Service) publishMetrics(ctx context.Context) {
 		reachableGauge.Set(reachable)
 		feedLagGauge.Set(report.FeedLag.Seconds())
 		importLagGauge.Set(max(report.FeedLag, total.ImportLag).Seconds())
+		checkDelayGauge.Set(report.CheckDelay.Seconds())
 		throttledRateGauge.Set(report.ThrottledRate)
 		exportLagGauge.Set(total.ExportLag.Seconds())
 		exportOverdueGauge.Set(total.ExportOverdue.Seconds())

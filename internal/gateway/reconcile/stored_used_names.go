@@ -86,9 +86,7 @@ func (t *term) resumeUsedNames(ctx context.Context) error {
 			break
 		}
 		for _, location := range batch.Locations {
-			for !t.service.NoteOverdue(location) && ctx.Err() == nil {
-				_ = clock.Sleep(ctx, usedNameStoreInterval)
-			}
+			t.service.NoteOverdue(location)
 		}
 		position = batch.Position
 	}

@@ -2,39 +2,34 @@ package reconcile
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 )
 
-func TestFullQueueOfUsedNamesRefusesAndDrainsEarly(t *testing.T) {
+func TestFullQueueOfUsedNamesIsBoundedAndReported(t *testing.T) {
 	service := &Service{}
 	for index := range model.InodeID(maxUsedNameCount) {
-		require.True(t, service.NoteOpen(model.Location{Directory: index}))
+		service.NoteListing(index)
 	}
-	excess := model.Location{Name: "excess"}
-	require.False(t, service.NoteOpen(excess))
-	require.True(t, service.NoteOpen(model.Location{Directory: 1}), "a queued name needs no second check")
+	service.NoteListing(1)
+	require.Zero(t, service.usedNames.getDelay(), "a queued name needs no second check")
 
-	_, isDue := service.usedNames.takeDueName()
-	require.True(t, isDue)
-	require.True(t, service.NoteOpen(excess))
+	service.NoteOpen(model.Location{Name: "excess"}, false)
+	require.Len(t, service.usedNames.listNames(), maxUsedNameCount)
+	require.True(t, (&NodeStatus{CheckDelay: service.usedNames.getDelay()}).AreChecksLate())
 }
 
-func TestSlowChecksShortenTheQueueOfUsedNames(t *testing.T) {
-	var names usedNames
-	for index := range model.InodeID(10 * usedNameConcurrency) {
-		require.True(t, names.addName(model.Location{Directory: index}))
-	}
-	_, isDue := names.takeDueName()
-	require.False(t, isDue)
-
-	for range usedNameConcurrency {
-		names.recordDuration(2 * time.Second)
-	}
-	require.False(t, names.addName(model.Location{Name: "excess"}))
-	_, isDue = names.takeDueName()
+func TestOnlyAnOverdueNameIsDueAtOnce(t *testing.T) {
+	service, used, overdue := &Service{}, model.Location{Name: "used"}, model.Location{Name: "overdue"}
+	service.NoteOpen(used, true)
+	service.NoteOpen(used, false)
+	service.NoteOverdue(overdue)
+	name, isDue := service.takeDueName()
 	require.True(t, isDue)
+	require.Equal(t, usedName{location: overdue, wasAbsent: true}, name)
+	_, isDue = service.takeDueName()
+	require.False(t, isDue)
+	require.Equal(t, []usedName{{location: used}}, service.usedNames.listNames())
 }

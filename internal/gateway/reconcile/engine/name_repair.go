@@ -38,6 +38,35 @@ func (e *Engine) CheckOtherKeys(ctx context.Context, location model.Location, ki
 	return len(first) == 0, e.importIfDifferent(ctx, key, true)
 }
 
+// CheckOwnKey compares the entry at location with one HEAD: of its key, or of its marker if it is a directory.
+// Without an entry it checks the key or, with needsPrefix, the key and the prefix with one listing.
+func (e *Engine) CheckOwnKey(ctx context.Context, location model.Location, needsPrefix bool) error {
+	directory, err := e.GetCurrentDirectory(ctx, location.Directory)
+	if err != nil {
+		return err
+	}
+	entry, err := e.GetSummary(ctx, location)
+	key := directory.GetKey(location.Name, model.KindFile)
+	switch {
+	case err != nil || len(key) > directory.KeyLimit || IsReserved(key):
+		return err
+	case entry != nil && entry.NeedsMetadata, !directory.Listed && entry == nil:
+		return e.checkNameIn(ctx, directory, location)
+	case entry != nil && entry.Stat.Kind == model.KindDirectory:
+		return e.importIfDifferent(ctx, key+"/", true)
+	case entry != nil:
+		return e.checkFile(ctx, key, entry)
+	case !needsPrefix || keymap.IsAlias(location.Name) || len(key) == directory.KeyLimit:
+		return e.importIfDifferent(ctx, key, true)
+	}
+	var hints Hints
+	err = e.probeName(ctx, directory.ID, key, &hints)
+	if err != nil || hints.ListedETag == "" {
+		return err
+	}
+	return e.importIfDifferent(ctx, key, true)
+}
+
 // importIfDifferent imports key unless its record has the current version. Without mayExist the key is known to be absent.
 // It leaves a key with a write in progress alone, since the worker of that write imports any version that makes it fail.
 func (e *Engine) importIfDifferent(ctx context.Context, key string, mayExist bool) error {

@@ -1,0 +1,50 @@
+package engine_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
+
+func TestCheckOfOwnKeyNeedsOneRequestAndHealsALostEvent(t *testing.T) {
+	for _, test := range []struct {
+		name, setup, expectedRequest string
+		needsPrefix                  bool
+		// lostVerb and lostKey are an operation whose event is lost.
+		lostVerb, lostKey string
+	}{
+		{"overwritten file", "PUT a", "HEAD", false, "PUT", "a"},
+		{"deleted file", "PUT a", "HEAD", false, "DELETE", "a"},
+		{"name that a program has vacated", "PUT a; remove a", "HEAD", false, "PUT", "a"},
+		{"absent file", "PUT b", "LIST", true, "PUT", "a"},
+		{"absent directory", "PUT b", "LIST", true, "PUT", "a/b"},
+		{"marker", "PUT a/b", "HEAD", false, "PRIVATE", "a/"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			w := newWorld(settings{})
+			w.runSetup(parseProgram("list .; " + test.setup)...)
+			runCheck := func() {
+				w.startActor("check", false, func() {
+					location := model.Location{Directory: model.RootDirectory, Name: "a"}
+					err := w.newEngine(caller{world: w}).CheckOwnKey(background, location, test.needsPrefix)
+					require.NoError(t, err)
+				})
+				w.runUntilIdle()
+			}
+			clear(w.bucket.requestCounts)
+			runCheck()
+			require.Equal(t, map[string]int{test.expectedRequest: 1}, w.bucket.requestCounts)
+
+			w.runObjectOperation(test.lostVerb, test.lostKey, test.lostKey)
+			w.events = nil
+			runCheck()
+			require.NoError(t, w.violation)
+			require.Equal(t, convertToTree(w.readBucket()), w.readMount())
+			if current := w.bucket.findVersion(test.lostKey, ""); current != nil {
+				require.Equal(t, current.Version.Version, w.oracle.getRecord(test.lostKey).Base.ID)
+			}
+		})
+	}
+}

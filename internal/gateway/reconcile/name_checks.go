@@ -1,0 +1,158 @@
+package reconcile
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
+)
+
+// The checks of used names and listings heal lost events. See journal/decisions/lost-event-checks.md.
+
+const (
+	checkConcurrency = 512
+	// checkInterval is short, so that the checks that start together delay no call.
+	checkInterval = 20 * time.Millisecond
+	// A full check costs as much as 30 HEADs, so only fullCheckRate names per second get one.
+	fullCheckRate  = 10
+	fullCheckBurst = 60 * fullCheckRate
+	// rangeConcurrency is the number of key ranges of one large directory that are compared at a time.
+	rangeConcurrency = 32
+	// maxComparedDirectoryCount bounds the check of one listing, since every directory of a tree that
+	// is being moved can lack keys.
+	maxComparedDirectoryCount = 256
+	// checkLifetime is how long reads share one check while the feed is stale. Without it, each
+	// holder of a popular lock would wait for bucket requests of its own.
+	checkLifetime = 5 * time.Second
+	flushTimeout  = 5 * time.Second
+)
+
+var (
+	checkCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_name_checks_total", Help: "Checks of used names and listings for lost events.",
+	})
+	checkDelayGauge = newGauge("duplexfs_name_check_delay_seconds", "Time for which the oldest such check is due.")
+)
+
+// NeedsCheck reports whether the feed is stale and location has no recent check.
+func (s *Service) NeedsCheck(location model.Location) bool {
+	if !s.isFeedStaleFor(location.Directory) {
+		return false
+	}
+	checkTime, isChecked := s.checkTimes.GetIfPresent(location)
+	return !isChecked || clock.Now()-checkTime > checkLifetime
+}
+
+// recordCheck runs check, which compares location with the bucket.
+func (s *Service) recordCheck(location model.Location, check func() error) error {
+	startTime := clock.Now()
+	err := check()
+	if err == nil && s.isFeedStaleFor(location.Directory) {
+		s.checkTimes.Set(location, startTime)
+	}
+	return err
+}
+
+// checkUsedNames starts the checks that are due, up to Config.CheckRate per second.
+func (s *Service) checkUsedNames(ctx context.Context) {
+	pool := workqueue.NewPool(checkConcurrency, checkConcurrency, func(name usedName) {
+		if engine.IgnoreStale(s.checkUsedName(ctx, name)) != nil {
+			s.usedNames.addName(name.location, name.wasAbsent)
+		}
+	})
+	defer pool.Wait()
+	defer pool.Close()
+	for clock.Sleep(ctx, checkInterval) == nil {
+		for !pool.HasQueue() && s.checkLimiter.Tokens() >= 1 {
+			name, isDue := s.takeDueName()
+			if !isDue {
+				break
+			}
+			s.checkLimiter.Allow()
+			pool.Submit(name)
+		}
+	}
+}
+
+func (s *Service) takeDueName() (name usedName, isDue bool) {
+	name, isDue = s.overdueNames.takeDueName()
+	if isDue {
+		return name, true
+	}
+	return s.usedNames.takeDueName()
+}
+
+func (s *Service) checkUsedName(ctx context.Context, name usedName) error {
+	checkCount.Inc()
+	location := name.location
+	if location.Name == "" {
+		return s.checkListings(ctx, location.Directory)
+	}
+	if !s.fullCheckLimiter.Allow() {
+		return s.engine.CheckOwnKey(ctx, location, name.wasAbsent)
+	}
+	err := s.checkAllKeysOfName(ctx, location)
+	if err != nil {
+		return err
+	}
+	directory, err := s.engine.GetCurrentDirectory(ctx, location.Directory)
+	if err != nil {
+		return err
+	}
+	repair := &engine.Repair{Engine: s.engine, ImportKeys: s.importScannedKeys, NeedsAudit: s.needsAudit}
+	return repair.AuditKey(ctx, directory.GetKey(location.Name, model.KindFile))
+}
+
+// checkListings imports the differences of directory id, and of the subdirectories that have no key in the bucket.
+func (s *Service) checkListings(ctx context.Context, id model.InodeID) error {
+	// The scan rate does not apply, because the listings of hosts bound these requests.
+	repair := &engine.Repair{
+		Engine: s.engine, ImportKeys: s.importScannedKeys, NeedsAudit: s.needsAudit, RangeConcurrency: rangeConcurrency,
+		Throttle: func(_ context.Context, itemCount int) error {
+			scannedVersionCount.Add(float64(itemCount))
+			return nil
+		},
+	}
+	directories := []model.InodeID{id}
+	for index := 0; index < min(len(directories), maxComparedDirectoryCount); index++ {
+		emptied, err := s.checkListing(ctx, directories[index], repair)
+		if engine.IgnoreStale(err) != nil {
+			return err
+		}
+		directories = append(directories, emptied...)
+	}
+	return nil
+}
+
+// checkListing imports the differences of directory id. It returns the subdirectories that have no
+// key in the bucket, which only a check of their own can remove.
+func (s *Service) checkListing(ctx context.Context, id model.InodeID, repair *engine.Repair) ([]model.InodeID, error) {
+	if err := s.ListDirectory(ctx, id, false); err != nil {
+		return nil, err
+	}
+	if err := s.compareDirectory(ctx, id, repair); err != nil {
+		return nil, err
+	}
+	return s.engine.ListKeylessSubdirectories(ctx, id)
+}
+
+// FlushUsedNames makes one attempt at each queued check, in case the process ends before it has stored them. It takes at
+// most flushTimeout.
+func (s *Service) FlushUsedNames(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	queue := s.usedNames.listNames()
+	var workers errgroup.Group
+	workers.SetLimit(checkConcurrency)
+	for index := 0; index < len(queue) && ctx.Err() == nil && s.health.HasBucketContact(); index++ {
+		workers.Go(func() error { return s.checkUsedName(ctx, queue[index]) })
+	}
+	_ = workers.Wait() // The next lookup queues a failed check again.
+}
