@@ -16,7 +16,6 @@ demo: check-fuse build
 test: check-go check-fuse
 	test/install-prerequisites
 	go test -count=1 -timeout 60m ./...
-	test/run-new-core
 	@echo go test -race on the unit tests
 	@go test -race -timeout 60m $(unit_test_packages)
 

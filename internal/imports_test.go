@@ -75,8 +75,8 @@ func TestPurePackagesLinkNoIO(t *testing.T) {
 	const performsIO = `^(net|crypto/tls|platform/disk|github.com/cockroachdb/pebble.*)$`
 	forbiddenByPattern := map[string]string{
 		`^(gateway/state/.*|cluster/(statemachine|chunkref)|api/(model|protocol|keymap))$`: performsIO,
-		`^client/(handle|reads)$`:    performsIO,
-		`^(mount/client|client/.*)$`: `^github.com/(hanwen/go-fuse|aws)/`,
+		`^client/(handle|reads)$`: performsIO,
+		`^client/.*$`:             `^github.com/(hanwen/go-fuse|aws)/`,
 	}
 	for path, dependencies := range listPackages(t, "Deps") {
 		for pattern, forbidden := range forbiddenByPattern {

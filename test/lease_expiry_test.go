@@ -92,11 +92,8 @@ func TestDescendantsOfExpiredLockHolderChangeNothing(t *testing.T) {
 		suspended[name] = f.startSuspendedScript("export name=" + name + "; " + script)
 	}
 	f.expireLease(func() {})
-	unrelatedWrite := "printf 'new lease' > unrelated"
-	if os.Getenv(devcluster.NewCoreVariable) == "true" { // That mount also fences the later processes of a holder's job.
-		unrelatedWrite = `exec setsid sh -c "` + unrelatedWrite + `"`
-	}
-	f.hosts[0].runScript(unrelatedWrite)
+	// A later process of a holder's job could be its orphan, so the unrelated writer has a session of its own.
+	f.hosts[0].runScript(`exec setsid sh -c "printf 'new lease' > unrelated"`)
 	for name, script := range suspended {
 		require.ErrorContains(t, script.finishScript(), "Input/output error", name)
 	}

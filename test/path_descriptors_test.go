@@ -114,3 +114,11 @@ run_second("os.close(os.open(path, os.O_PATH))")
 require_equal(read_file(path), b"shared")
 run_first("require_equal(read_file(path), b'private')")`)
 }
+
+func TestReopenThroughProcLeavesTheFirstDescriptorFollowingWrites(t *testing.T) {
+	useSharedCluster(t).runPython(`
+reader = os.open(local + "doc", os.O_RDONLY | os.O_CREAT | os.O_EXCL)
+os.open(f"/proc/self/fd/{reader}", os.O_RDONLY)
+os.write(os.open(local + "doc", os.O_WRONLY), b"content")
+require_equal(os.read(reader, 100), b"content")`)
+}

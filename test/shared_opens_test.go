@@ -265,3 +265,19 @@ func checkPutTearsNoSharedRead(f *fixture) {
 	require.NoError(f.t, errors.Join(writer.WriteAll([]byte("edit")), writer.Close()))
 	f.waitForTree(tree{"doc": newer, "doc.conflict": "edit" + older[4:], "lock": ""})
 }
+
+// The stat makes a second kernel inode, because the open file is outdated until the lock.
+func TestSharedOpenUsesThePagesOfAHandleThatALockHasRefreshed(t *testing.T) {
+	arguments := []string{"--shared-opens"}
+	startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, MountArgs: arguments}).runPython(`
+for name, flags, access in ("written", os.O_RDWR, mmap.ACCESS_WRITE), ("read", os.O_RDONLY, mmap.ACCESS_READ):
+    write_file(remote + name, b"aa")
+    first = mmap.mmap(os.open(local + name, flags), 2, access=access)
+    write_file(remote + name, b"b", 0)
+    os.stat(local + name)
+    fcntl.flock(os.open(local + name + ".lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+    require_equal(first[:], b"ba")
+    second = mmap.mmap(os.open(local + name, os.O_RDWR), 2)
+    second[1:] = b"c"
+    require_equal(first[:], b"bc")`)
+}

@@ -222,12 +222,7 @@ func TestFormerOwnerOfARemovedFileReadsNoLaterSave(t *testing.T) {
 }
 
 func TestCopyWithAttributesDoesNotGiveAwayTheContentThatItReplaces(t *testing.T) {
-	skipUnlessRoot(t)
-	t.Run("default", func(t *testing.T) { checkCopyWithAttributes(t, startSmallCluster(t)) })
-	t.Run("new-core", func(t *testing.T) { checkCopyWithAttributes(t, startNewCoreCluster(t)) })
-}
-
-func checkCopyWithAttributes(t *testing.T, f *fixture) {
+	f := startSmallCluster(t)
 	host := f.hosts[0]
 	metadata := map[string]string{"file-owner": "0", "file-group": "0", "file-permissions": "0100600"}
 	for name, content := range map[string]string{"written": "public", "emptied": ""} {

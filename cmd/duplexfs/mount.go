@@ -10,18 +10,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
-	"duplexfs.dev/duplexfs/internal/mount/client"
 	"duplexfs.dev/duplexfs/internal/mount/fstab"
 	"duplexfs.dev/duplexfs/internal/mount/fusedev"
-	"duplexfs.dev/duplexfs/internal/mount/fusefs"
-	"duplexfs.dev/duplexfs/internal/mount/process"
+	"duplexfs.dev/duplexfs/internal/mount/fuseserver"
 	"duplexfs.dev/duplexfs/internal/platform/config"
 	"duplexfs.dev/duplexfs/internal/platform/debugserver"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
-	"duplexfs.dev/duplexfs/internal/security/enrollment"
 )
 
 type mountFlags struct {
@@ -30,11 +28,10 @@ type mountFlags struct {
 	consistency    string
 	debugAddress   string
 	faultInjection bool
-	fileSystem     fusefs.Options
+	fileSystem     fuseserver.Config
 	logPath        string
 	notifiesParent bool
-	usesNewCore    bool
-	client         client.Config
+	client         session.Config
 	kernel         fusedev.Options
 }
 
@@ -61,7 +58,7 @@ func init() {
 	flags.StringVar(&options.consistency, "consistency", "standard", "standard, or strict: opens check the bucket, and opens and saves wait for their export")
 	// Shared opens let databases and overlayfs work. They are off because unlocked readers and writers of the mount
 	// can then mix two writes. See journal/decisions/shared-opens.md.
-	flags.BoolVar(&options.client.SharedOpens, "shared-opens", false,
+	flags.BoolVar(&options.client.SharesOpens, "shared-opens", false,
 		"let the opens of a file share its unsaved writes, as on a local disk: for databases and overlayfs")
 	// This spares 32-bit programs EOVERFLOW. It is off because two files of a large bucket can then have one number.
 	// See journal/decisions/host-inode-numbers.md.
@@ -80,10 +77,6 @@ func init() {
 	_ = flags.MarkHidden("notify-parent")
 	flags.BoolVar(&options.kernel.EmulatesOldKernel, "emulate-old-kernel", false, "do not use the FUSE capabilities of Linux 6.6 (for tests)")
 	_ = flags.MarkHidden("emulate-old-kernel")
-	// The new client core is smaller and serves any front end. It is off until independent testers have tried it.
-	// See journal/decisions/fuse-adapter.md.
-	flags.BoolVar(&options.usesNewCore, "new-core", false, "serve the mount with the new client core (for tests)")
-	_ = flags.MarkHidden("new-core")
 	flags.BoolVar(&options.kernel.EmulatesRingDefect, "emulate-ring-defect", false,
 		"make the kernel repeat the offsets of io_uring (for tests)")
 	_ = flags.MarkHidden("emulate-ring-defect")
@@ -134,6 +127,7 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	router := membership.NewRouter(options.gateways, credentials, mux)
 	defer router.Close()
 	options.client.Strict = options.consistency == "strict"
+	options.fileSystem.SharesOpens = options.client.SharesOpens
 	device, err := mountDevice(directory, credentials.Identity(), options)
 	if err != nil {
 		return err
@@ -148,29 +142,5 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 		}
 		slog.Info("mounted", "source", options.kernel.Source, "directory", directory)
 	}
-	if options.usesNewCore {
-		return serveSession(ctx, device, router, mux, options, announceMount)
-	}
-	host, err := client.Connect(ctx, router, mux, options.client)
-	if err != nil {
-		return errors.Join(err, device.Abandon())
-	}
-	defer host.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go enrollment.RunRenewal(ctx, router)
-	go router.PollTopology(ctx)
-	identity := process.Host{Name: credentials.Identity().Name, GetAuthorityPEM: credentials.AuthorityPEM}
-	stopWatchdog, err := device.StartWatchdog()
-	defer stopWatchdog()
-	if err != nil {
-		slog.Warn("the watchdog did not start: if this mount is killed, it can need umount -f", "error", err)
-	}
-	closeRegistry, err := host.OpenLockRegistry(identity, device.GetNumber())
-	defer closeRegistry()
-	if err != nil {
-		slog.Warn("later and concurrent mounts of this host will not fence the programs that lose a lock here", "error", err)
-	}
-	announceMount()
-	return fusefs.Serve(ctx, device, host, options.fileSystem)
+	return serveSession(ctx, device, router, mux, options, announceMount)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 
-	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
@@ -21,13 +20,7 @@ func serveSession(
 	ctx context.Context, device *fusedev.Device, router *membership.Router, mux *rpc.Mux, options *mountFlags,
 	onReady func(),
 ) error {
-	settings := &options.client
-	config := session.Config{SharesOpens: settings.SharedOpens, Config: remote.Config{
-		Subdirectory: settings.Subdirectory, Timeout: settings.Timeout, CacheBytes: settings.CacheBytes,
-		Strict: settings.Strict, DirectHandover: settings.DirectHandover,
-		SimulatedRoundTrip: settings.SimulatedRoundTrip,
-	}}
-	host, err := session.Connect(ctx, router, mux, config, fuseserver.NewProcesses())
+	host, err := session.Connect(ctx, router, mux, options.client, fuseserver.NewProcesses())
 	if err != nil {
 		return errors.Join(err, device.Abandon())
 	}
@@ -50,8 +43,5 @@ func serveSession(
 		slog.Warn("the host's other mounts will not fence the programs that lose a lock here", "error", err)
 	}
 	onReady()
-	return fuseserver.Serve(ctx, device, host, fuseserver.Config{
-		SharesOpens: config.SharesOpens, LogsRequests: options.fileSystem.LogsRequests,
-		Has32BitNumbers: options.fileSystem.Has32BitNumbers,
-	})
+	return fuseserver.Serve(ctx, device, host, options.fileSystem)
 }

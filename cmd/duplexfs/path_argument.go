@@ -18,7 +18,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
-	"duplexfs.dev/duplexfs/internal/mount/fusefs"
+	"duplexfs.dev/duplexfs/internal/mount/fuseserver"
 )
 
 // addPathCommand is addSystemCommand for a command whose arguments are paths. run receives them
@@ -53,7 +53,7 @@ func convertPathArgument(ctx context.Context, router *membership.Router, argumen
 
 // findLastAddress lets the kernel resolve ever longer prefixes of path. It returns the address of the longest one in a
 // mount, or nil, and the names after that prefix.
-func findLastAddress(path string) (address *fusefs.Address, rest []string, err error) {
+func findLastAddress(path string) (address *fuseserver.Address, rest []string, err error) {
 	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("fuse.duplexfs"))
 	if err != nil {
 		return nil, nil, err
@@ -69,7 +69,7 @@ func findLastAddress(path string) (address *fusefs.Address, rest []string, err e
 		if address != nil && index == len(names)-1 && name != ".." && !isMountPoint {
 			break
 		}
-		next, err := fusefs.ReadAddress(prefix)
+		next, err := fuseserver.ReadAddress(prefix)
 		if err == nil {
 			address, rest, exit = next, names[index+1:], ""
 			continue

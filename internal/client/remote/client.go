@@ -145,7 +145,6 @@ func Connect(
 	c.directoryRenewals.Rounds = dirlease.Rounds{
 		Cache: c.directories, GetLeader: router.GetLeader, Send: c.sendRenewals,
 	}
-	registerMetrics()
 	c.pageCalls.SetLimit(maxPageCallCount)
 	rpc.Handle(mux, mountrpc.RecallDirectory, pki.RoleNode, c.recallDirectory)
 	rpc.Handle(mux, mountrpc.OfferLock, pki.RoleNode, c.receiveOffer)

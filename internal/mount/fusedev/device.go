@@ -67,7 +67,6 @@ type Device struct {
 	capabilities       uint64
 	emulatesOldKernel  bool
 	emulatesRingDefect bool
-	onTimeout          func(thread uint32)
 
 	ringProbe  ringProbe
 	workers    *workqueue.Pool[*buffer]
@@ -89,7 +88,6 @@ func newDevice(directory string, file *os.File, options Options) (*Device, error
 	return &Device{
 		directory: directory, number: readDeviceNumber(directory), file: file, conn: conn, unreadableByte: unreadableByte,
 		emulatesOldKernel: options.EmulatesOldKernel, emulatesRingDefect: options.EmulatesRingDefect,
-		onTimeout: func(uint32) {},
 	}, errors.Join(connErr, mapErr)
 }
 
@@ -217,7 +215,6 @@ func (d *Device) answerRequest(request *buffer) {
 	if header.Opcode == opcodeLookup {
 		d.recordLookup(header, reply)
 	}
-	d.reportTimeout(header, reply)
 	d.writeNonblocking(reply)
 	hasEntry := header.Opcode == opcodeLookup && len(reply.bytes) > int(outHeaderBytes)
 	if hasEntry && viewEntry(reply).IsDir() && clock.Now()-request.startTime > lateReplyDelay {

@@ -21,9 +21,6 @@ const (
 	mountsDirectory   = "mnt"
 )
 
-// NewCoreVariable is the one setting of a mount that the hosts of a cluster inherit. With "true" they use --new-core.
-const NewCoreVariable = "DUPLEXFS_MOUNT_NEW_CORE"
-
 // AddHost starts one more mount, with extraArgs after Config.MountArgs.
 func (c *Cluster) AddHost(ctx context.Context, extraArgs ...string) (*Process, error) {
 	return c.AddRestrictedHost(ctx, pki.Identity{}, extraArgs...)
@@ -47,7 +44,6 @@ func (c *Cluster) defineHost(identity pki.Identity, extraArgs []string) (*Proces
 	}
 	host.MountPath = c.joinPath(mountsDirectory, host.Name)
 	host.environment = append(host.environment, "DUPLEXFS_MOUNT_SIMULATED_ROUND_TRIP="+c.Config.RoundTrip.String())
-	host.environment = append(host.environment, NewCoreVariable+"="+os.Getenv(NewCoreVariable))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	addresses := (&Info{Gateways: describeNodes(c.Gateways)}).GetGatewayAddresses()
