@@ -23,7 +23,7 @@ Callers are ids. `FrontEnd` answers six questions about them, and `ClaimRegistry
 
 **One rule for unread bytes.** The old mount had five mechanisms against a write that replaces bytes which an advance had brought in unseen: streams, empty drafts, unread
 drafts, unread appends and stale reads, in about 580 lines. Here an advance marks byte ranges as unread, reads unmark them, and a change of marked bytes that differ from the
-expected ones loses its race (`handle/unread.go`, 270 lines). It is the least simple part: the differential model predicts the old outcomes exactly, and each of its cases cost a condition.
+expected ones loses its race (`handle/unread.go`). It is the least simple part: the differential model predicts the old outcomes exactly, and each of its cases cost a condition.
 
 ## Options rejected
 
@@ -40,7 +40,7 @@ expected ones loses its race (`handle/unread.go`, 270 lines). It is the least si
 
 ## Size
 
-The estimates were 700 lines for `handle` and 2,800 for `session`. They have 1,450 and 6,370 (1,060 and 5,240 without comments and blank lines). The estimate assumed rules
+The estimates were 700 lines for `handle` and 2,800 for `session`. They have 1,520 and 6,660. The estimate assumed rules
 A to G of the design study, under which an unlock saves one file and no attribute follows a conflict copy. The contract kept those, and added drafts and retained copies.
 
 | Mechanism | Lines, approximately | Verdict |
@@ -49,10 +49,11 @@ A to G of the design study, under which an unlock saves one file and no attribut
 | Saves, closes, and the refusals that a host can repair | 1,160 | Required. Lost directories and bases (100) keep confirmed bytes. |
 | Locks, their saves and advances | 1,340 | Required. Nested requests (30) prevent a deadlock of `flock(1)` scripts. |
 | Advances and previews | 660 | Required. Postponed advances after a timer's save (35) are P2. |
+| Access at an import, permissions during a truncation | 170 | Required: each closes an exposure |
 | Names, and what a process has read | 650 | Required by the tables of races |
 | Fencing, lease expiry, maintenance | 480 | Required |
 | Attributes that follow a conflict copy | 330 | Kept: otherwise `fchmod` opens the winner's content |
-| Unread bytes | 270 | Kept for P2. Reads in a thread pool (30) are only documented behaviour, and could go. |
+| Unread bytes | 330 | Kept for P2. Reads in a thread pool (30) are only documented behaviour, and could go. |
 | Mapped pages | 230 | Kept. Record locks in shared pages (50) could go, at the price of conflict copies. |
 | Removed files | 230 | Required by POSIX and the retained copies |
 | Waits, turns, jobs, the `Session` | 300 | Required |
@@ -74,20 +75,34 @@ An independent tester and the differential test found these after the end-to-end
 - A draft that took over another handle's segments sent them inline, and failed with `EFBIG`. A save now uploads whatever its draft refers to.
 - Ancestry does not show that an orphan has inherited a lock. The opener's close does, without `/proc`.
 
-## Tests that fail
+## Bytes that a program may have read
 
-These are the failures on the new mount whose cause is here. [The adapter's entry](fuse-adapter.md) has the others.
+Three tests showed an unlocked write that replaced another host's append without a copy. A page fill does not say which bytes the program got, and a handle that follows its
+process's append may never have looked at the file. Counting those bytes as unread gives `EIO` to a program that maps a growing file. So they are *unproven*: the save succeeds,
+and the gateway retains the revision that it replaces. A fill that no store follows counts as a read of a PUT.
 
-| Test | Outcome | Cause |
-|---|---|---|
-| `TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead/short_sendfile`, `TestReadAheadOfASynchronousHandleIsNoReadOfTheAppend/start` | An unlocked change replaces another host's append without a copy, as on a local disk | A request that fills the page cache does not say which bytes the program got. The old mount read the caller's system call. Here the pages count as read. |
-| `TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead/whole_cached_read`, `TestSecondReadThroughWritableHandleLeavesNoConflictCopy/cached` | A needless conflict copy | The same, for an `O_RDWR\|O_SYNC` handle. Its page fills can be stores, so they count for no other handle, and end no protection of a PUT. |
-| `TestUnreadRelativeOfADeferredMergeKeepsAnotherHostsAppend` | A blind `pwrite` replaces part of another host's append | The handle follows its process's save, as the contract says. The old mount happened not to advance it, and the differential model expects the overwrite in the same sequence without a rewrite. |
-| `TestDeferredExtendedAttributeOfAWinningSaveKeepsALaterChange`, differential seed 379 | `EIO` and a conflict copy | Both expect a lock to advance a dirty handle across an *unlocked* edit. The contract permits that only across saves that would merge. |
-| Differential seed 77 | `fsync` returns `EIO`, and the model expects success | Not fully diagnosed. Under a lock on another file, a handle truncates a removed file to 0 while another process has an unsaved write to it. That process saves first, and the truncation loses. The failure ends its runner, so that runner's later seeds did not run. |
+## What more differential seeds found
+
+CI runs seeds 0 to 299. Each row is one run of new seeds on the model of its time. A change of the model changes the programs of all seeds.
+
+| Seeds | Failed | Bugs of the mount | Cases that the model now leaves open |
+|---|---|---|---|
+| 0 to 2,499 | 27 | After the kill of an idle fork, its parent's unlock saved nothing. The kill of a process that had only read cached pages made later writes of others a conflict copy. A file that a rename on its host had replaced lost the revision of a closed handle. `fsync` succeeded beside an unpublished edit. An unlock did not end an empty rewrite | 5 |
+| 2,500 to 4,999 | 16 | A refused write stayed in the page cache. A lock holder's truncation became a conflict copy. An unlock skipped a rewrite that its holder had opened | 6 |
+ROWS
+Seeds 77 and 379 were rules of the old mount in the model, which now predicts the contract's: a truncation that loses fails, and a dirty handle advances only across saves that would merge.
+
+`TestSaveAfterMoveToDirectoryThatVanishedBecomesConflictCopy` had failed once, and lost no save. If the host learned of the move before the save, the copy went to the mount's root,
+because the host had never known the path of the vanished directory. It now goes to the directory that the handle opened.
+
+## CPU
+
+In `BenchmarkAction`, system calls take 26% of the host's CPU time, the scheduler 20%, allocation 9% and the growth of new goroutines' stacks 5%. A blocking lock started two
+goroutines and a context, and a close under a lock a third. They now run on reused goroutines. A locked edit, alternating on a loaded machine, took 692, 528 and 766 µs before,
+and 496, 532 and 671 µs after, with 130 and 124 allocations. The noise is as large as that gain. The rest is the wake-ups of its four requests.
 
 ## Open
 
 - State is plain data behind one mutex, but has pointers, timers and channels. Nothing serializes it yet.
-- `StageDraft` and `AbandonDraft` are tested against real gateways. No NFS front end has used them.
+- `client/` and `mount/` have over 21,000 lines, against a target of 12,000. Each mechanism above has tests of the contract or of documented behaviour, so less code needs a smaller contract.
 - A save names a lock file as its guard only if the lock is still held at the save. The old mount also counts one that was held at the first write.

@@ -89,12 +89,6 @@ These check a heuristic that the contract no longer has. Change or delete them w
 | `TestSynchronousReadAdvancesOnlyForALockHolderThatUsesPages/late_mapping` | `/proc/PID/maps` at a lock |
 | `TestSharedOpens/handles/bind-mount` in `test/programs` | A reader that is isolated from a writer of its revision under `--shared-opens` |
 
-[The session's entry](client-core.md) lists the others, about saves and reads, with their causes.
-
-`TestSaveAfterMoveToDirectoryThatVanishedBecomesConflictCopy` failed once under load: `close` succeeded, and one of four
-conflict copies was not in the bucket after 60 s. The cause is unknown, and it may be a lost save.
-It then passed 25 of 25 runs on each mount, and a delay of 3 or 12 s before the write did not reproduce it.
-
 Without a test: after a lock on another file, the first use of a *writable* handle's mapping beyond the old end gets
 `SIGBUS`, on both mounts. So can a read-only one that is idle in a process with more than 32 read-only handles.
 

@@ -11,7 +11,8 @@
 The number stays while a handle is open for writing or has locked the file. **That rule alone is not safe.** A read-only SQLite connection that has not locked yet keeps the old number.
 A second connection gets the new one, so SQLite does not defer the first one's close, which released the second one's write lock. Java granted a shared lock over its own exclusive one.
 Refusing locks through an old number would break the common open, wait, lock. So each number has lock owners of its own: the program sees two files, and gets the exclusion of two processes.
-Without that, both tests fail. The price is that one process can block itself with POSIX locks through both descriptors.
+Without that, both tests fail. The price is that one process's POSIX locks through both descriptors conflict. A thread that would wait for itself gets `EDEADLK`.
+Letting them pass each other would be right for a program that ignores `st_ino`, and would break the exclusion of one that does not. The requests are equal, so the answer is an error.
 
 `/proc` shows the descriptor's number, so each comparison with `fdinfo` and `maps` uses the handle's number instead of the inode's id.
 

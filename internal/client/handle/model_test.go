@@ -376,7 +376,7 @@ func (m *machine) checkAdvanceRules(t *rapid.T, h *modelHandle, advance Advance)
 			require.False(t, h.IsRewriting())
 		}
 		if advance.Cause == ByOtherLock && stat.AppendBase == stat.Revision {
-			require.False(t, isRewrite && (h.HasRead() || !h.IsWritable()), "a lock on another file tears a read")
+			require.False(t, isRewrite && (h.hasRead || !h.IsWritable()), "a lock on another file tears a read")
 			require.True(t, h.IsWritable() || stat.Guards.Covers(lockInode, stat.Revision-1))
 		}
 		if h.Kind() > Appended {

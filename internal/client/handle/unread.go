@@ -212,9 +212,6 @@ func (h *Handle) FinishEmptyRewrite() {
 	}
 }
 
-// HasRead reports whether RecordRead has been called.
-func (h *Handle) HasRead() bool { return h.hasRead }
-
 // DependsOnReads reports whether RecordReadElsewhere of revision can change the outcome of a save of h.
 func (h *Handle) DependsOnReads(revision model.Revision) bool {
 	return h.isWritable && h.copy == nil && !h.expectsEmpty &&
