@@ -67,6 +67,19 @@ run_second("require_equal(os.pread(descriptor, 9, 0), b'BSAA'); os.pwrite(descri
 os.fsync(first)
 require_equal([read_file(remote + "claim"), list_names()], [b"BSTA", ["claim"]])`,
 
+	"OpenJoinsADirtyHandleAcrossAnotherHostsLockedEdit": `
+write_file(path, b"AAAA")
+first = os.open(path, os.O_RDWR)
+os.pwrite(first, b"S", 1)
+holder = os.open(remote + "claim", os.O_RDWR)
+fcntl.lockf(holder, fcntl.LOCK_EX)
+os.pwrite(holder, b"B", 0)
+os.close(holder)
+run_second("descriptor = os.open(path, os.O_RDWR)")
+run_second("require_equal(os.pread(descriptor, 9, 0), b'BSAA'); os.pwrite(descriptor, b'T', 2); os.fsync(descriptor)")
+os.fsync(first)
+require_equal([read_file(remote + "claim"), list_names()], [b"BSTA", ["claim"]])`,
+
 	"UnlockEndsTheTruncationOfAnEmptyFile": `
 write_file(local + "saved", b"")
 for name in ("saved", "created"):

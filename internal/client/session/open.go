@@ -129,7 +129,7 @@ func (s *Session) findSharedHandle(ctx context.Context, file *inode, base *model
 func (h *openHandle) canJoin(newest *model.Stat) bool {
 	isCurrent := h.Copy() == nil && h.Base().Stat.Revision >= newest.Revision
 	// The saves of h, and the appends and edits in place of other hosts, are no reason for a second draft.
-	isEdited := h.State() == handle.Clean && newest.RewriteRevision <= h.Base().Stat.Revision
+	isEdited := newest.RewriteRevision <= h.Base().Stat.Revision
 	canFollow := h.State() == handle.Saving && h.Base().Stat.Revision+1 == newest.Revision ||
 		h.CanAdvanceTo(newest, byAppend) ||
 		isEdited && h.CanAdvanceTo(newest, handle.Advance{Cause: handle.BySharedLock})
