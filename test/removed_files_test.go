@@ -124,3 +124,14 @@ func TestWriteAfterTruncationOfFileThatAnotherHostRemovedIsKept(t *testing.T) {
 	require.NoError(t, errors.Join(file.Sync(), file.WriteAll([]byte("kept")), file.Close()))
 	f.waitForTree(tree{"doc.conflict": "kept"})
 }
+
+func TestWritesToARemovedFileBeatAnExportedTruncation(t *testing.T) {
+	f := useSharedCluster(t)
+	f.hosts[0].writeFile("doc", "0123456789")
+	file := f.hosts[0].startWrite("doc", os.O_RDWR, "AAA")
+	f.hosts[0].runScript("truncate -s 5 doc")
+	f.runTool("sync", f.directory)
+	f.hosts[0].runScript("rm doc")
+	require.NoError(t, file.Close())
+	f.requireRetainedCopies(retainedCopies{"doc": {"AAA3456789"}})
+}

@@ -273,6 +273,7 @@ func (m *model) beginChange(h *handle, offset int) {
 	m.requireVisibleAppends(h.file)
 	for _, other := range h.file.handles { // A change comes after the appends that its handle sees.
 		m.rejectIf(other.isAppending && (other == h || h.isStale()))
+		m.rejectIf(other.isAppending && other.mayHaveReadAppends) // A handle that has read can postpone its merge.
 		other.isAppending = false
 	}
 }
@@ -300,6 +301,7 @@ func (m *model) resizeHandle(h *handle, size int) {
 	}
 	if size == len(h.content) {
 		h.expectsEmpty = h.getBaseContent() == ""
+		h.mayHaveSettled = h.mayHaveSettled || h.expectsEmpty && h.openTime < m.time && m.mayHoldLock(h)
 		m.rejectIf(h.written != 0 && !slices.Contains(h.writers, m.caller)) // Has the caller written?
 		return
 	}

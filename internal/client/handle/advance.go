@@ -102,6 +102,11 @@ func (h *Handle) ListOverlaps(newer *model.Snapshot) (overlaps model.Extents) {
 	return overlaps
 }
 
+// ListChanges is listChanges for all of newer.
+func (h *Handle) ListChanges(newer *model.Snapshot) model.Extents {
+	return h.listChanges(newer, 0, endOfFile)
+}
+
 // listChanges returns the parts of newer in [start, end) that may have changed since the base of h.
 func (h *Handle) listChanges(newer *model.Snapshot, start, end uint64) model.Extents {
 	return slices.DeleteFunc(newer.Extents.Clip(start, end), func(saved model.Extent) bool {

@@ -109,6 +109,9 @@ func (d *draft) IsOverwriting() bool {
 	return d.IsTruncated() || len(d.writes) > 0 && d.writes[0].Start < d.retained
 }
 
+// IsTruncatedAway reports whether the save of another handle's truncation would drop the writes.
+func (d *draft) IsTruncatedAway() bool { return d.isTruncatedAway }
+
 // IsBare reports whether the only change is a create, a truncation or an extension.
 func (d *draft) IsBare() bool { return d.kind == Resized }
 

@@ -206,7 +206,9 @@ func (h *Handle) CouldMixWith(newer *model.Stat) bool {
 
 // AnswerLocally decides request as a gateway would, for a file without a name. last is the newest revision that the
 // host has, and newest the newest that it knows of. A save that loses becomes a copy that only h can read.
-func (h *Handle) AnswerLocally(request *protocol.SaveRequest, last *model.Snapshot, newest *model.Stat,
+// hasNewerWrites is false if only resizes have led from the base of h to last.
+func (h *Handle) AnswerLocally(
+	request *protocol.SaveRequest, last *model.Snapshot, hasNewerWrites bool, newest *model.Stat,
 ) *protocol.FileReply {
 	reply := &protocol.FileReply{Location: request.File.Location, Snapshot: model.Snapshot{Stat: h.Describe(newest)}}
 	stat, isOutdated := &reply.Snapshot.Stat, last != nil && last.Stat.Revision > request.Base
@@ -222,7 +224,7 @@ func (h *Handle) AnswerLocally(request *protocol.SaveRequest, last *model.Snapsh
 		stat.RewriteRevision = stat.Revision
 	}
 	// As at a gateway, written bytes beat a truncation.
-	hasLost := isOutdated && (!h.HasWrites() || len(h.listChanges(last, 0, endOfFile)) > 0)
+	hasLost := isOutdated && (!h.HasWrites() || hasNewerWrites)
 	if hasLost || h.copy != nil || h.isUnfinished || h.isRacing {
 		reply.Outcome, stat.Inode = protocol.OutcomeConflict, 0
 		reply.HasLostToFileSave = hasLost && h.copy == nil && !last.Stat.HasImportedBytesAfter(request.Base)

@@ -197,19 +197,27 @@ func (h *openHandle) advanceTo(ctx context.Context, newer *model.Snapshot, advan
 	if !isPermitted {
 		return err
 	}
+	differs, err := h.compareExtents(newer, append(h.ListOverlaps(newer), h.listStoredPageOverlaps(newer)...))
+	if !differs {
+		h.changeContent(func() bool { return h.AdvanceTo(newer, advance) })
+	}
+	return err
+}
+
+// compareExtents is compareRange for parts of newer and the base of h.
+func (h *openHandle) compareExtents(newer *model.Snapshot, parts model.Extents) (differs bool, err error) {
 	base := *h.Base()
-	for _, overlap := range append(h.ListOverlaps(newer), h.listStoredPageOverlaps(newer)...) {
+	for _, part := range parts {
 		// Only an export, which turns holes into zeros, can add bytes that equal those of the base.
-		if overlap.End() > base.Stat.Size && overlap.Object == nil {
-			return nil
+		if part.End() > base.Stat.Size && part.Object == nil {
+			return true, nil
 		}
-		differs, err := h.compareRange(base.Extents, newer.Extents, overlap.Offset, overlap.End())
+		differs, err = h.compareRange(base.Extents, newer.Extents, part.Offset, part.End())
 		if differs {
-			return err
+			break
 		}
 	}
-	h.changeContent(func() bool { return h.AdvanceTo(newer, advance) })
-	return nil
+	return differs, err
 }
 
 // changeContent calls advance, which reports whether it has given h other content than by a write.

@@ -131,6 +131,7 @@ func (h *openHandle) needsSave() bool {
 func (h *openHandle) saveLocally(ctx context.Context, options *saveOptions) error {
 	file := h.inode
 	if options.mode != publishMode {
+		h.listRelatives(options) // The last close can follow the end of the caller, which then has no ancestors.
 		if h.BeginStage() {
 			h.FinishStage()
 		}
@@ -144,6 +145,7 @@ func (h *openHandle) saveLocally(ctx context.Context, options *saveOptions) erro
 	if last != nil && (h.Kind() == handle.Appended || isLocked && h.HasWrites() || h.IsBare() && h.IsNeverSaved()) {
 		_ = h.advanceTo(ctx, last, handle.Advance{Cause: handle.ByMerge}) // After an error, h loses.
 	}
+	truncatedRevision := h.findTruncatedRevision(last)
 	if !h.beginSave(publishMode) {
 		return nil
 	}
@@ -156,13 +158,32 @@ func (h *openHandle) saveLocally(ctx context.Context, options *saveOptions) erro
 		h.CancelSave()
 		return err
 	}
+	last = file.findLastRevision()
+	hasNewerWrites := last != nil && last.Stat.Revision != truncatedRevision
 	request := h.NewSaveRequest(file.Ref, isLocked, false)
-	reply := h.AnswerLocally(request, file.findLastRevision(), &file.newest)
+	reply := h.AnswerLocally(request, last, hasNewerWrites, &file.newest)
 	h.finishSave(ctx, &pendingSave{request: request, options: *options, relatives: relatives}, reply)
 	if h.IsAttached() {
 		file.keepRevision(h.Base())
 	}
 	return h.discardDraft(ctx, false)
+}
+
+// findTruncatedRevision returns the revision of last, which may be nil, if that has no byte that the base of h lacks.
+// Otherwise it returns 0. It can release the mutex.
+func (h *openHandle) findTruncatedRevision(last *model.Snapshot) model.Revision {
+	if last == nil {
+		return 0
+	}
+	changes := h.ListChanges(last)
+	differs := slices.ContainsFunc(changes, func(change model.Extent) bool { return change.Object == nil })
+	if !differs { // An export makes every byte look changed.
+		differs, _ = h.compareExtents(last, changes)
+	}
+	if differs {
+		return 0
+	}
+	return last.Stat.Revision
 }
 
 // maxLocalInlineBytes is the memory up to which the saves of a removed file need no upload.

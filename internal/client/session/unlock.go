@@ -88,6 +88,15 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 		}
 	}
 	slices.Reverse(release.drafts)
+	// The save of a truncation drops the writes that its process has truncated away, so it must precede theirs.
+	var truncatedAway []protectedDraft
+	release.drafts = slices.DeleteFunc(release.drafts, func(draft protectedDraft) bool {
+		if draft.handle.IsTruncatedAway() {
+			truncatedAway = append(truncatedAway, draft)
+		}
+		return draft.handle.IsTruncatedAway()
+	})
+	release.drafts = append(release.drafts, truncatedAway...)
 	return release
 }
 

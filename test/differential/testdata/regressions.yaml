@@ -249,3 +249,9 @@ unlock saves a rewrite of its file that the holder has opened:
 lock holder shortens a file that it has not read on two hosts:
   t0 fork 14; t0 open 18 a CREAT|RDWR|TRUNC; t14 open 26 a CREAT|TRUNC|WRONLY; t14 write 26 AAAAAAAA 0; t14 close 26;
   t0 setlk 18 exclusive 3 0; t0 ftruncate 18 5; t0 close 18
+truncation of a removed file at the exit of a descendant reaches its ancestor:
+  t0 open 2 a CREAT|WRONLY; t0 write 2 llll 0; t0 close 2; t0 open 3 a RDWR; t0 fork 4; t4 fork 5;
+  t5 open 6 a TRUNC|WRONLY; t0 unlink a; t5 exit; t0 read 3
+end of a lock saves a truncation before the writes that it has removed:
+  t0 open 2 a CREAT|WRONLY; t0 write 2 VFFuvv 0; t0 close 2; t0 open 3 a RDWR; t0 open 4 a WRONLY;
+  t0 ofd-setlk 3 shared 3 2; t0 write 4 j 4; t0 ftruncate 3 1; t0 close 3; t0 close 4
