@@ -10,8 +10,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
-func TestHostThatLosesItsStateNeitherMixesNorOverwrites(t *testing.T) {
-	f := newClusterFixture(t, devcluster.Config{NFSExport: devcluster.LoopbackExport})
+func TestHostThatReturnsAfterItsLeaseNeitherMixesNorOverwrites(t *testing.T) {
+	f := newClusterFixture(t,
+		devcluster.Config{NFSExport: devcluster.LoopbackExport, GatewayArgs: []string{"--lease=5s"}})
 	longName := strings.Repeat("n", 200)
 	for _, name := range []string{"lock", "data"} {
 		f.writeFile(name, "old")

@@ -15,7 +15,11 @@ import (
 //msgp:replace statemachine.ShardID with:uint32
 
 // AcquireLeaseRequest asks for a new lease epoch.
-type AcquireLeaseRequest struct{ Shard statemachine.ShardID }
+type AcquireLeaseRequest struct {
+	Shard statemachine.ShardID
+	// Claim, if not nil, adopts the lease of the host if it has one. Each claim of a host must go to the same Shard.
+	Claim *HostClaim
+}
 
 // Lease is a host's lease, and the limits of its certificate.
 type Lease struct {
@@ -30,10 +34,16 @@ type Lease struct {
 	Prefix     string
 	ReadOnly   bool
 	RootSquash bool
+	// AdoptionCount is the number of earlier clients that have had the lease.
+	AdoptionCount uint32
 }
 
 // LeaseRequest names a lease.
-type LeaseRequest struct{ Epoch model.LeaseEpoch }
+type LeaseRequest struct {
+	Epoch model.LeaseEpoch
+	// AdoptionCount is that of the Lease of the caller.
+	AdoptionCount uint32
+}
 
 // LookupRequest asks for the entry at Location.
 type LookupRequest struct {

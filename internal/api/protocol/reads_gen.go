@@ -11,11 +11,20 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z AcquireLeaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *AcquireLeaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
+	if z.Claim == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Claim.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Claim")
+			return
+		}
+	}
 	return
 }
 
@@ -40,6 +49,25 @@ func (z *AcquireLeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Claim = nil
+		} else {
+			if z.Claim == nil {
+				z.Claim = new(HostClaim)
+			}
+			bts, err = z.Claim.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claim")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -53,8 +81,13 @@ func (z *AcquireLeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z AcquireLeaseRequest) Msgsize() (s int) {
+func (z *AcquireLeaseRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size
+	if z.Claim == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Claim.Msgsize()
+	}
 	return
 }
 
@@ -471,8 +504,8 @@ func (z *GetFileRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -484,6 +517,7 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendBool(o, z.ReadOnly)
 	o = msgp.AppendBool(o, z.RootSquash)
+	o = msgp.AppendUint32(o, z.AdoptionCount)
 	return
 }
 
@@ -552,6 +586,14 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AdoptionCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AdoptionCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -566,20 +608,21 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lease) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.DurationSize + msgp.DurationSize + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Prefix) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Epoch.Msgsize() + msgp.DurationSize + msgp.DurationSize + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Prefix) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
+	o = msgp.AppendUint32(o, z.AdoptionCount)
 	return
 }
 
@@ -600,6 +643,14 @@ func (z *LeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AdoptionCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AdoptionCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -614,7 +665,7 @@ func (z *LeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseRequest) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize()
+	s = 1 + z.Epoch.Msgsize() + msgp.Uint32Size
 	return
 }
 

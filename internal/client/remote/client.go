@@ -56,6 +56,8 @@ type Config struct {
 	SimulatedRoundTrip time.Duration
 	// AwaitHost, if not nil, precedes the replacement of an expired lease. It waits while a remote host is silent.
 	AwaitHost func(context.Context) error
+	// Claim, if not nil, adopts the lease that the host has through another Client.
+	Claim *protocol.HostClaim
 }
 
 // Observer is the owner of a Client's open files and locks.
@@ -89,6 +91,9 @@ type Client struct {
 
 	lease          atomic.Pointer[Lease]
 	renewalRequest chan struct{}
+
+	isSuperseded, keepsLease atomic.Bool
+
 	// expiryMutex is held while the observer records the expiry of a lease.
 	expiryMutex          sync.Mutex
 	lockDeadlineObserver atomic.Pointer[func(time.Duration)]
@@ -179,7 +184,9 @@ func (c *Client) Close() {
 	c.tasks.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), CloseTimeout)
 	defer cancel()
-	_, _ = Call(ctx, c, mountrpc.ReleaseLease, &protocol.LeaseRequest{Epoch: c.lease.Load().epoch})
+	if !c.keepsLease.Load() {
+		_, _ = Call(ctx, c, mountrpc.ReleaseLease, c.lease.Load().Name())
+	}
 	c.reportUsedNames(ctx)
 }
 

@@ -32,6 +32,8 @@ var (
 type Lease struct {
 	client *Client
 	epoch  model.LeaseEpoch
+	// adoptionCount is that of protocol.Lease.
+	adoptionCount uint32
 	// duration is the --lease of the gateway that granted this epoch.
 	duration time.Duration
 	// trustedUntil is on clock.Now. Until then the host sends mutations. A shard refuses them
@@ -101,7 +103,7 @@ func (l *Lease) TakeSlot(ctx context.Context) (model.RequestID, error) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	id := model.RequestID{Epoch: l.epoch, Slot: l.slotCount}
+	id := model.RequestID{Epoch: l.epoch, Slot: l.slotCount, Sequence: protocol.GetFirstSequence(l.adoptionCount)}
 	if last := len(l.freeSlots) - 1; last >= 0 {
 		id, l.freeSlots = l.freeSlots[last], l.freeSlots[:last]
 	} else {
@@ -183,13 +185,16 @@ func (c *Client) AwaitTrustedLease(ctx context.Context) (*Lease, error) {
 func (c *Client) acquireLease(ctx context.Context) (*protocol.Lease, error) {
 	sendTime := clock.Now()
 	request := &protocol.AcquireLeaseRequest{Shard: statemachine.ShardID(1 + rand.IntN(c.router.ShardCount()))}
+	c.addClaim(request)
 	terms, err := Call(ctx, c, mountrpc.AcquireLease, request)
+	c.isSuperseded.Store(status.Is(err, status.Stale))
 	if err != nil {
 		return nil, err
 	}
 	acquired := &Lease{
 		client: c, epoch: terms.Epoch, duration: terms.Duration, waiters: newWaiterSlots(),
 		slotTokens: make(chan struct{}, model.SlotCount), changed: make(chan struct{}),
+		adoptionCount: terms.AdoptionCount,
 	}
 	acquired.recordRenewal(sendTime)
 	c.lease.Store(acquired)
@@ -226,7 +231,7 @@ func (c *Client) renewLease() (err error) {
 	defer current.signalChange()
 	if !current.isExpired.Load() {
 		sendTime := clock.Now()
-		if _, err = Call(ctx, c, mountrpc.RenewLease, &protocol.LeaseRequest{Epoch: current.epoch}); err == nil {
+		if _, err = Call(ctx, c, mountrpc.RenewLease, current.Name()); err == nil {
 			current.recordRenewal(sendTime)
 			c.publishLockDeadline(current)
 		} else if IsOutcomeUnknown(err) {

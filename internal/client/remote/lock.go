@@ -21,7 +21,9 @@ type LockWait struct {
 }
 
 // NewWaiterID returns the WaiterID of a request that may be queued.
-func (c *Client) NewWaiterID() uint64 { return c.waiterCount.Add(1) }
+func (c *Client) NewWaiterID() uint64 {
+	return protocol.GetFirstSequence(c.terms.AdoptionCount) + c.waiterCount.Add(1)
+}
 
 func (c *Client) sendLock(
 	ctx context.Context, held *Lease, request *protocol.LockRequest,

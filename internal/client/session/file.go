@@ -29,6 +29,8 @@ type openHandle struct {
 	session *Session
 	inode   *inode
 	id      HandleID
+	// draftID, unless 0, names its staged draft instead of id.
+	draftID uint64
 	// files is empty after the last close.
 	files []*File
 

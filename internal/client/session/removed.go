@@ -243,7 +243,7 @@ func (h *openHandle) discardDraft(ctx context.Context, keepsCopy bool) error {
 	if !h.saving.hasDraft {
 		return nil
 	}
-	request := &protocol.SaveRequest{File: h.getTarget(), DraftID: uint64(h.id)}
+	request := &protocol.SaveRequest{File: h.getTarget(), DraftID: h.getDraftID()}
 	request.Abandon, request.Withdraw = keepsCopy, !keepsCopy
 	err := h.session.sendControl(ctx, h.lease.GetActive(), request)
 	h.saving.hasDraft = err != nil

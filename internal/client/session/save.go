@@ -305,7 +305,7 @@ func (h *openHandle) newSaveRequest(options *saveOptions, needsBase bool) *proto
 		request.OpenLocation, request.SeparationCount = &h.openLocation, h.separationCount
 	}
 	if h.saving.hasDraft || options.mode == stageMode {
-		request.DraftID = uint64(h.id)
+		request.DraftID = h.getDraftID()
 	}
 	request.Stage, request.Provisional = options.mode == stageMode, options.mode == provisionalMode
 	request.MayStayOpen, request.HasExclusiveName = options.mayStayOpen, options.hasExclusiveName

@@ -76,14 +76,19 @@ func (k *leaseKeeper) removeLease(epoch model.LeaseEpoch) {
 	}
 }
 
-func (c *call) acquireLease(ctx context.Context, request *protocol.AcquireLeaseRequest) (*protocol.Lease, error) {
-	lease, err := namespace.AcquireLease.Call(ctx, c.term.leader, request.Shard, &namespace.LeaseRecord{Host: c.identity.Name, Duration: c.LeaseDuration, HasDeadlines: true})
+func (c *call) acquireLease(ctx context.Context, request *protocol.AcquireLeaseRequest) (_ *protocol.Lease, err error) {
+	lease := &namespace.LeaseRecord{Host: c.identity.Name, Duration: c.LeaseDuration, HasDeadlines: true}
+	if request.Claim == nil {
+		lease, err = namespace.AcquireLease.Call(ctx, c.term.leader, request.Shard, lease)
+	} else {
+		lease, err = c.claimHost(ctx, request.Claim, *lease)
+	}
 	if err != nil {
 		return nil, err
 	}
 	c.term.leases.recordConnection(lease.Epoch, c.conn)
 	return &protocol.Lease{
-		Epoch: lease.Epoch, Duration: lease.Duration, PinInterval: c.PinInterval,
+		Epoch: lease.Epoch, Duration: lease.Duration, PinInterval: c.PinInterval, AdoptionCount: lease.AdoptionCount,
 		Host: lease.Host, Prefix: c.identity.Prefix, ReadOnly: c.identity.ReadOnly, RootSquash: c.identity.RootSquash,
 	}, nil
 }
@@ -102,6 +107,9 @@ func (c *call) getOwnLease(ctx context.Context, epoch model.LeaseEpoch) (lease *
 
 func (c *call) renewLease(ctx context.Context, request *protocol.LeaseRequest) (*wire.Empty, error) {
 	lease, err := c.getOwnLease(ctx, request.Epoch)
+	if err == nil && lease.AdoptionCount != request.AdoptionCount {
+		err = namespace.NewAdoptedError(request.Epoch)
+	}
 	if err == nil && lease.RefusesRenewals { // status.Fenced would be premature
 		err = status.Errorf(status.Unavailable, "an operator is ending lease epoch %d", request.Epoch)
 	}
@@ -115,8 +123,12 @@ func (c *call) renewLease(ctx context.Context, request *protocol.LeaseRequest) (
 }
 
 func (c *call) releaseLease(ctx context.Context, request *protocol.LeaseRequest) (*wire.Empty, error) {
-	if _, err := c.getOwnLease(ctx, request.Epoch); err != nil && !status.Is(err, status.Fenced) {
+	lease, err := c.getOwnLease(ctx, request.Epoch)
+	if err != nil && !status.Is(err, status.Fenced) {
 		return nil, err
+	}
+	if lease != nil && lease.AdoptionCount != request.AdoptionCount {
+		return nil, nil // It now belongs to another client.
 	}
 	return namespace.ExpireLease.Call(ctx, c.term.leader, request.GetShard(), request)
 }

@@ -91,6 +91,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.RenewLease, (*call).renewLease)
 	handleAtLeader(s, mountrpc.ReleaseLease, (*call).releaseLease)
 	handleAtLeader(s, mountrpc.ProbeHost, (*call).probeHost)
+	handleAtLeader(s, mountrpc.ListInventory, (*call).listInventory)
 	handleAtLeader(s, mountrpc.Lookup, (*call).lookupName)
 	handleAtLeader(s, mountrpc.LookupFile, (*call).lookupFile)
 	handleAtLeader(s, mountrpc.GetFile, (*call).getFile)

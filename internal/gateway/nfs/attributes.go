@@ -127,8 +127,8 @@ func (c *compound) getAttributes(requested bitmap) error {
 	isRevalidation := c.operationCount == revalidationOperationCount
 	switch v := c.client.findView(c.current.handle); {
 	case v == nil:
-	case v.file == nil && c.operationCount > revalidationOperationCount:
-		// The OPEN or the CLOSE in the same request must succeed, so no attribute is returned.
+	case v.file == nil && c.operationCount > revalidationOperationCount, v.file != nil && v.isUnverified.Load():
+		// The size would be that of other content, and an error would stop the OPEN, the CLOSE or the next lock.
 		requested, c.current.stat = bitmap{}, &model.Stat{}
 		defer func() { c.current.stat = nil }()
 	case v.file != nil && isRevalidation:

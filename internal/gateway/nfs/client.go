@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+	"github.com/cespare/xxhash/v2"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/remote"
@@ -38,12 +39,15 @@ type clientOwner struct {
 
 // client is the state of one boot of one machine.
 type client struct {
-	server   *Server
-	id       uint64
-	owner    clientOwner
-	verifier [8]byte
-	hostName string
-	export   *export
+	server *Server
+	// id is the same on every gateway. So a machine that mounts two gateways sees one server, and uses only the first.
+	id uint64
+	// instanceID is random.
+	instanceID uint64
+	owner      clientOwner
+	verifier   [8]byte
+	hostName   string
+	export     *export
 
 	// creationMutex serializes CREATE_SESSION and the end of the client, and guards the next two fields.
 	creationMutex    sync.Mutex
@@ -56,6 +60,9 @@ type client struct {
 	router      *membership.Router
 	isConfirmed bool
 	sessions    []*protocolSession
+
+	// takeover is nil once the client has finished its reclaims.
+	takeover atomic.Pointer[takeover]
 
 	directories *boundedMap[model.InodeID, knownDirectory]
 	// longNames has the names that do not fit their file handles.
@@ -70,7 +77,6 @@ type client struct {
 	mutex    sync.Mutex
 	presence presence
 	openTable
-	hasReclaimed bool
 }
 
 func makeRandomID() uint64 {
@@ -79,8 +85,10 @@ func makeRandomID() uint64 {
 	return binary.BigEndian.Uint64(random[:])
 }
 
-// getIncarnation identifies the state of c in file handles.
-func (c *client) getIncarnation() uint32 { return uint32(c.id) }
+// getIncarnation identifies lease, among those of its host, in file handles.
+func getIncarnation(lease *remote.Lease) uint32 { return uint32(lease.Epoch().Counter()) }
+
+func (c *client) getIncarnation() uint32 { return getIncarnation(c.remote.GetLease()) }
 
 // formatHostName returns the name under which status, locks and the audit log show the caller.
 func (c *compound) formatHostName() string {
@@ -158,7 +166,8 @@ func (c *compound) registerClient(arguments *nfsv4.ExchangeId4args) (found *clie
 		return nil, false, errDelay
 	}
 	found = &client{
-		server: s, id: makeRandomID(), owner: owner, verifier: verifier, hostName: c.formatHostName(),
+		server: s, id: xxhash.Sum64String(owner.address.String() + owner.name + string(verifier[:])),
+		instanceID: makeRandomID(), owner: owner, verifier: verifier, hostName: c.formatHostName(),
 		export: c.conn.export, openTable: newOpenTable(),
 		directories:   newBoundedMap[model.InodeID, knownDirectory](maxKnownDirectoryCount),
 		redirectTimes: newBoundedMap[model.FileRef, time.Duration](maxRedirectCount),
@@ -175,7 +184,7 @@ func (c *compound) confirmClient(added *client) error {
 	if s.Router.ShardCount() == 0 {
 		return errDelay
 	}
-	err := s.connectHost(c.ctx, added)
+	err := s.connectHost(c.ctx, added, c.conn.hasUnknownSession.Load())
 	if err != nil {
 		s.logError("an NFS client cannot connect", added.hostName, err)
 		if remote.IsOutcomeUnknown(err) {
@@ -216,6 +225,14 @@ func (s *Server) removeClient(c *client) {
 			clientGauge.Dec()
 		}
 	})
+}
+
+// detachClient is removeClient that leaves the lease for the next takeover. It requires s.mutex.
+func (s *Server) detachClient(c *client) {
+	if c.isConfirmed {
+		c.remote.KeepLease()
+	}
+	s.removeClient(c)
 }
 
 func (c *compound) destroyClient(id uint64) error {

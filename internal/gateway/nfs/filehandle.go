@@ -13,7 +13,7 @@ import (
 const (
 	handleFormat = 1
 	// A handle has the format, the kind and the inode. Unless it is a directory's, there follow the directory, the
-	// lineage, the incarnation, the view number, the flag isNameCut and the name. Each ends with a checksum.
+	// revision, the incarnation, the view number, the flag isNameCut and the name. Each ends with a checksum.
 	checksumBytes        = 4
 	directoryHandleBytes = 2 + 8
 	fileHeaderBytes      = directoryHandleBytes + 8 + 8 + 4 + 4 + 1
@@ -31,11 +31,11 @@ type fileHandle struct {
 	// location is where the file was when the handle was issued. With isNameCut it has only the start of the name.
 	location  model.Location
 	isNameCut bool
-	// lineage is the model.Stat.AppendBase of the content that the handle can open.
-	lineage model.Revision
-	// incarnation identifies the state of the client under which the handle can open that content for writing.
+	// revision was the newest when the handle was issued. A reader can also open its extensions.
+	revision model.Revision
+	// incarnation identifies the lease under which the handle can open that content for writing.
 	incarnation uint32
-	// viewNumber distinguishes the views of one lineage.
+	// viewNumber distinguishes the views of one revision.
 	viewNumber uint32
 }
 
@@ -62,7 +62,7 @@ func (h *fileHandle) appendFields(encoded []byte) []byte {
 		return encoded
 	}
 	encoded = binary.BigEndian.AppendUint64(encoded, uint64(h.location.Directory))
-	encoded = binary.BigEndian.AppendUint64(encoded, uint64(h.lineage))
+	encoded = binary.BigEndian.AppendUint64(encoded, uint64(h.revision))
 	encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(encoded, h.incarnation), h.viewNumber)
 	var cutFlag byte
 	if h.isNameCut {
@@ -89,7 +89,7 @@ func decodeFields(encoded []byte, shardCount int) (h fileHandle, isValid bool) {
 	if h.kind == model.KindDirectory {
 		isValid = len(input.Bytes) == 0
 	} else if len(encoded) > fileHeaderBytes {
-		directory, h.lineage = model.InodeID(input.ReadUint64()), model.Revision(input.ReadUint64())
+		directory, h.revision = model.InodeID(input.ReadUint64()), model.Revision(input.ReadUint64())
 		h.incarnation, h.viewNumber, h.isNameCut = input.ReadUint32(), input.ReadUint32(), input.ReadFixed(1)[0] != 0
 		h.location = model.Location{Directory: directory, Name: string(input.Bytes)}
 		isValid = h.kind >= model.KindFile && h.kind <= model.KindSocket

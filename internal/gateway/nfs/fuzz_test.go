@@ -61,6 +61,7 @@ func newProgramWithSession(ctx context.Context) *oncrpc.Program {
 		sessions: map[sessionID]*protocolSession{}}
 	conn := &connection{Conn: oncrpc.NewConn(nil), export: &export{}}
 	owner := &client{server: s, export: conn.export, openTable: newOpenTable()}
+	owner.takeover.Store(&takeover{})
 	limits := nfsv4.ChannelAttrs4{CaMaxrequestsize: 4096, CaMaxresponsesize: 512, CaMaxoperations: 8, CaMaxrequests: 2}
 	added := newSession(owner, &limits)
 	added.id = sessionID{}

@@ -191,7 +191,7 @@ func (c *compound) lockRange(arguments *nfsv4.Lock4args) error {
 	c.current.stat = nil
 	switch {
 	case arguments.Reclaim:
-		err = c.reclaimLock(l.open)
+		err = c.reclaimLock(l, lock)
 	case lock.Mode == model.LockExclusive && !l.open.mode.hasWrite():
 		err = statusError(nfsv4.NFS4ERR_OPENMODE)
 	case l.open.view.file == nil:
@@ -227,6 +227,7 @@ func (c *compound) acquireLock(l *lockState, lock model.Lock, isBlocking bool) e
 	}
 	if err == nil {
 		c.client.recordLock(l, lock)
+		l.open.view.isUnverified.Store(false)
 	} else if status.Is(err, status.WouldBlock) && isBlocking && l.waiter == nil {
 		c.client.startWaiter(l, caller, lock, isNew)
 	}

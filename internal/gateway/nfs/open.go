@@ -42,6 +42,7 @@ type openCall struct {
 	// creation is nil unless the open may create the file.
 	creation    *attributeChange
 	isExclusive bool
+	isReclaim   bool
 
 	results nfsv4.Open4resok
 }
@@ -111,8 +112,16 @@ func (c *openCall) makeLookupOptions() remote.LookupOptions {
 func (c *openCall) makeOpenOptions() session.OpenOptions {
 	return session.OpenOptions{
 		Write: c.mode.hasWrite(), WriteOnly: c.mode == writeMode, Truncate: c.truncates(),
-		CheckAccess: func(attributes model.Attributes) error { return c.user.checkOpenAccess(attributes, c.mode) },
+		CheckAccess: c.checkAccess,
 	}
+}
+
+// checkAccess lets an owner reclaim any open, such as that with which it has created a read-only file.
+func (c *openCall) checkAccess(attributes model.Attributes) error {
+	if c.isReclaim && attributes.UID == c.user.uid {
+		return nil
+	}
+	return c.user.checkOpenAccess(attributes, c.mode)
 }
 
 func (c *openCall) openName(name string) error {
@@ -221,14 +230,14 @@ func (c *openCall) openHandle() error {
 	switch existing := findView(file.views, handle); {
 	case existing != nil && existing.accepts(c.mode, true, newest):
 		return c.joinView(file, existing)
-	case existing != nil, file.findJoinedView(c.mode, false, newest) != nil, getLineage(newest) != handle.lineage:
+	case existing != nil, file.findJoinedView(c.mode, false, newest) != nil, !c.canStartFrom(newest):
 		return c.client.redirectOpen(handle)
 	case c.mode.hasWrite() && handle.incarnation != c.client.getIncarnation():
 		// The client can be resuming a view whose committed writes have become a conflict copy.
 		return c.client.redirectOpen(handle)
 	}
 	opened, err := c.openEntry(location, &entry)
-	if err == nil && getLineage(new(opened.GetStat())) == handle.lineage {
+	if err == nil && c.canStartFrom(new(opened.GetStat())) {
 		return c.finishOpen(file, &view{handle: handle, file: opened}, opened, false)
 	}
 	if err == nil {
@@ -237,6 +246,13 @@ func (c *openCall) openHandle() error {
 		return err
 	}
 	return c.client.redirectOpen(handle)
+}
+
+// canStartFrom reports whether the open can make stat the view of the current file handle. A takeover needs the handle
+// of a writer to name the very revision that it has opened.
+func (c *openCall) canStartFrom(stat *model.Stat) bool {
+	handle := &c.current.handle
+	return handle.isExtendedBy(stat) && (!c.mode.hasWrite() || stat.Revision == handle.revision)
 }
 
 func (c *openCall) joinView(file *openFile, joined *view) error {
@@ -252,6 +268,10 @@ func (c *openCall) joinView(file *openFile, joined *view) error {
 
 // finishOpen adds opened, which is nil for a lost view, to the open of the owner, and appends the results.
 func (c *openCall) finishOpen(file *openFile, v *view, opened *session.File, hasChanged bool) error {
+	err := c.prepareDraft(v, opened)
+	if err != nil {
+		return err
+	}
 	if len(v.opens) == 0 {
 		c.client.setViews(file, append(slices.Clip(file.views), v))
 	}
@@ -266,9 +286,6 @@ func (c *openCall) finishOpen(file *openFile, v *view, opened *session.File, has
 	open.mode, open.hasChanged = open.mode|c.mode, open.hasChanged || hasChanged
 	open.mayRead.Store(open.mode.hasRead())
 	v.updateMode()
-	if c.truncates() {
-		c.client.recordRewrite(v, &c.user)
-	}
 	c.current = object{handle: v.handle}
 	c.advanceState(open.state)
 	_ = c.appendResults(&c.results.Cinfo) // A buffer does not fail.
@@ -276,6 +293,30 @@ func (c *openCall) finishOpen(file *openFile, v *view, opened *session.File, has
 	makeBitmap(c.results.Attrset).appendTo(c.reply)
 	c.reply.AppendUint32(uint32(nfsv4.OPEN_DELEGATE_NONE))
 	return nil
+}
+
+// prepareDraft makes the truncation of the open durable, so that a takeover does not apply later writes to the previous
+// content. If it fails, it closes opened.
+func (c *openCall) prepareDraft(v *view, opened *session.File) error {
+	if opened == nil || !c.mode.hasWrite() {
+		return nil
+	}
+	opened.SetDraftLabel(makeDraftLabel(v.handle))
+	if !c.truncates() {
+		return nil
+	}
+	c.client.recordRewrite(v, &c.user)
+	if len(v.opens) == 0 && opened.GetStat().Revision == 0 {
+		return nil
+	}
+	err := opened.StageDraft(c.user.getCaller())
+	if err != nil && len(v.opens) == 0 {
+		err = cmp.Or(err, opened.AbandonDraft(c.user.getCaller()))
+	}
+	if err != nil {
+		opened.Close()
+	}
+	return err
 }
 
 // addFile keeps opened only if it adds something to the Files that o has.

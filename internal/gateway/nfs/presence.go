@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
-	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
@@ -64,7 +63,7 @@ func (c *client) awaitPresence(ctx context.Context) error {
 	}
 }
 
-// watchClients runs until ctx ends, and then removes every client.
+// watchClients runs until ctx ends, and then detaches every client.
 func (s *Server) watchClients(ctx context.Context) {
 	clock.Repeat(ctx, presenceTick, func() bool {
 		s.mutex.Lock()
@@ -82,7 +81,7 @@ func (s *Server) watchClients(ctx context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, c := range s.clients {
-		s.removeClient(c)
+		s.detachClient(c)
 	}
 }
 
@@ -97,6 +96,8 @@ func (c *client) countSilence() (isKept bool) {
 	switch limit := c.server.getSilenceLimit(); {
 	case !c.isConfirmed:
 		return p.silence < unconfirmedClientLifetime
+	case c.remote.IsSuperseded():
+		return false
 	case p.silence < limit:
 	case len(c.states) == 0, p.silence > limit+absentClientLifetime:
 		return false
@@ -111,14 +112,17 @@ func (c *client) endLease() {
 	c.cancelWaiters()
 	held := c.remote.GetLease()
 	slog.Warn("an NFS client is silent, and loses its lease", "audit", true, "host", c.hostName, "epoch", held.Epoch())
-	c.remote.NoteFencing(held, remote.ErrFenced)
-	// After an error the lease expires by itself, since the core no longer renews it.
-	request := &protocol.LeaseRequest{Epoch: held.Epoch()}
-	_, _ = remote.Call(c.remote.NewCallContext(), c.remote, mountrpc.ReleaseLease, request)
+	c.releaseLease(held)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.presence.isEndingLease = false
 	if c.presence.silence < c.server.getSilenceLimit() {
 		c.presence.recordRequest(0)
 	}
+}
+
+func (c *client) releaseLease(held *remote.Lease) {
+	c.remote.NoteFencing(held, remote.ErrFenced)
+	// After an error the lease expires by itself, since the core no longer renews it.
+	_, _ = remote.Call(c.remote.NewCallContext(), c.remote, mountrpc.ReleaseLease, held.Name())
 }

@@ -29,18 +29,18 @@ func (c *compound) readFile(arguments *nfsv4.Read4args) error {
 	if err != nil {
 		return err
 	}
-	return c.appendContent(v.file, arguments)
+	return c.appendContent(v.getContent(), arguments)
 }
 
 func (c *compound) readWithoutOpen(arguments *nfsv4.Read4args) error {
-	if v := c.client.findView(c.current.handle); v != nil && v.file != nil {
+	if v := c.client.findView(c.current.handle); v != nil && v.getContent() != nil {
 		err := c.user.checkOpenAccess(v.file.GetStat().Attributes, readMode)
 		if err != nil {
 			return err
 		}
 		return c.appendContent(v.file, arguments)
 	}
-	opened, err := c.openLineage()
+	opened, err := c.openHandleRevision()
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (c *compound) readWithoutOpen(arguments *nfsv4.Read4args) error {
 	return c.appendContent(opened, arguments)
 }
 
-// appendContent reads straight into the reply. file is nil for a lost view.
+// appendContent reads straight into the reply. file is nil for a lost or unverified view.
 func (c *compound) appendContent(file *session.File, arguments *nfsv4.Read4args) error {
 	if file == nil {
 		return errIO
@@ -70,4 +70,25 @@ func (c *compound) appendContent(file *session.File, arguments *nfsv4.Read4args)
 	c.reply.SetUint32(header+4, uint32(readCount))
 	c.reply.AppendPadding()
 	return err
+}
+
+// openHandleRevision opens the current file handle for reading, if its file still has the content that it stands for.
+func (c *compound) openHandleRevision() (*session.File, error) {
+	opened, err := c.openNewest(readMode)
+	if err == nil && !c.current.handle.isExtendedBy(new(opened.GetStat())) {
+		opened.Close()
+		return nil, errStale
+	}
+	return opened, err
+}
+
+// openNewest opens the file of the current file handle outside any view.
+func (c *compound) openNewest(mode openMode) (*session.File, error) {
+	err := c.client.resolveObject(&c.current)
+	if err != nil {
+		return nil, err
+	}
+	options := (&openCall{compound: c, mode: mode}).makeOpenOptions()
+	opened, err := c.client.core.OpenFile(c.user.getCaller(), c.current.getRef(), options)
+	return opened, convertMissing(err)
 }

@@ -1,100 +1,194 @@
 package nfs
 
 import (
+	"math"
+
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
 )
 
-// A client whose state this gateway lacks reclaims its opens and locks before it sends anything else. That needs no
-// grace period, because it gets back nothing that another host could have taken:
+// A host whose state this gateway lacks reclaims its opens and locks before it sends anything else. It keeps its cached
+// pages and its uncommitted writes, so a view continues only if its content is known to be what it was:
 //
-//   - A reader continues if the file still has the lineage of its handle.
-//   - Any other open gets a lost view, which fails each use. Its committed writes are in a conflict copy.
-//   - A lock is refused, and its user can change nothing until it closes that open.
+//   - A view with a draft gets that draft.
+//   - Without one, it gets the newest revision. Unless that extends the one in its handle, the view is unverified:
+//     it fails each read and write until a lock, which makes the host drop its pages.
+//   - A view that cannot be continued is lost, and fails each use. Its committed writes are in a conflict copy.
+//   - A lock that the lease does not have is refused, and its user can change nothing until it closes that open.
+
+// restoredSequence is the draft.sequence of a restored draft, which can follow any lock.
+const restoredSequence = math.MaxUint64
+
+const errNoGrace = statusError(nfsv4.NFS4ERR_NO_GRACE)
 
 func (c *compound) completeReclaim(isForOneFileSystem bool) error {
 	if isForOneFileSystem {
 		return c.current.checkPresence()
 	}
-	c.client.mutex.Lock()
-	defer c.client.mutex.Unlock()
-	if c.client.hasReclaimed {
+	t := c.client.takeover.Swap(nil)
+	if t == nil {
 		return statusError(nfsv4.NFS4ERR_COMPLETE_ALREADY)
 	}
-	c.client.hasReclaimed = true
-	return nil
-}
-
-func (c *client) checkReclaimPeriod() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.hasReclaimed {
-		return statusError(nfsv4.NFS4ERR_NO_GRACE)
+	err := c.finishTakeover(t)
+	if err != nil {
+		c.server.logError("the takeover of an NFS client is incomplete", c.client.hostName, err)
+	}
+	if isTimeout(err) { // Nothing else would end the locks and the drafts that remain.
+		c.client.releaseLease(t.lease)
 	}
 	return nil
 }
 
 func (c *openCall) reclaimOpen() error {
-	handle := c.current.handle
+	handle, t := c.current.handle, c.client.takeover.Load()
 	if handle.kind != model.KindFile {
 		return checkRegularKind(handle.kind)
 	}
-	err := c.client.checkReclaimPeriod()
-	if err != nil {
-		return err
+	if t == nil {
+		return errNoGrace
 	}
-	c.creation = nil
+	c.creation, c.isReclaim = nil, true
+	t.hasContinued.Store(true)
 	file := c.client.lockFile(handle.inode)
 	defer c.client.unlockFile(file)
 	switch existing := findView(file.views, handle); {
 	case existing == nil:
 	case existing.file == nil:
 		return c.finishOpen(file, existing, nil, false)
-	case c.mode == readMode:
+	case c.mode == readMode || t.isContinuous(handle) || existing.draft.sequence == restoredSequence:
 		return c.joinView(file, existing)
 	default:
 		return errStale
 	}
-	var opened *session.File
-	if c.mode == readMode {
-		opened, err = c.openLineage()
-	}
+	v := &view{handle: handle}
+	err := c.continueView(t, v)
 	if isTimeout(err) {
 		return errDelay
 	}
-	return c.finishOpen(file, &view{handle: handle, file: opened}, opened, false)
+	return c.finishOpen(file, v, v.file, v.draft.sequence != 0 && c.mode.hasWrite())
 }
 
-// openLineage opens the current file handle for reading, if its file still has the content that it stands for.
-func (c *compound) openLineage() (*session.File, error) {
-	opened, err := c.openNewest(readMode)
-	if err == nil && getLineage(new(opened.GetStat())) != c.current.handle.lineage {
-		opened.Close()
-		return nil, errStale
+// continueView sets the content of v. If it fails, v is lost.
+func (c *openCall) continueView(t *takeover, v *view) error {
+	remains, err := t.takeRemains(v.handle, c.mode)
+	switch {
+	case remains != nil:
+		return c.restoreView(t, v, remains)
+	case err != nil || c.mode.hasWrite() && !t.isContinuous(v.handle):
+		return errIO
 	}
-	return opened, err
-}
-
-// openNewest opens the file of the current file handle outside any view.
-func (c *compound) openNewest(mode openMode) (*session.File, error) {
-	err := c.client.resolveObject(&c.current)
+	ref, err := c.locateReclaimedFile(t)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	options := (&openCall{compound: c, mode: mode}).makeOpenOptions()
-	opened, err := c.client.core.OpenFile(c.user.getCaller(), c.current.getRef(), options)
-	return opened, convertMissing(err)
+	opened, err := c.client.core.OpenFile(c.user.getCaller(), ref, c.makeOpenOptions())
+	if err != nil {
+		return err
+	}
+	stat, base := opened.GetStat(), v.handle.revision
+	v.hasOnlyLockedEdits = min(stat.UnmergeableRevision, stat.AppendBase) <= base &&
+		!stat.HasImportedBytesAfter(base)
+	v.isUnverified.Store(!v.handle.isExtendedBy(&stat))
+	if v.isUnverified.Load() && !v.hasOnlyLockedEdits && c.mode != readWriteMode { // No lock is likely to follow.
+		opened.Close()
+		return errStale
+	}
+	v.file = opened
+	return nil
 }
 
-// reclaimLock requires the mutex of the openFile.
-func (c *compound) reclaimLock(open *openState) error {
-	if c.client.checkReclaimPeriod() == nil {
-		c.client.setLostLock(open, true)
+// locateReclaimedFile prefers the location that the locks of the file have, which follows every rename.
+func (c *openCall) locateReclaimedFile(t *takeover) (model.FileRef, error) {
+	if locks := t.locks[c.current.handle.inode]; len(locks) > 0 {
+		return locks[0].File, nil
 	}
-	return statusError(nfsv4.NFS4ERR_NO_GRACE)
+	found, err := c.client.findNewest(c.current.handle)
+	if err != nil {
+		return model.FileRef{}, err
+	}
+	return found.getRef(), nil
+}
+
+func (c *openCall) restoreView(t *takeover, v *view, remains *session.Remains) error {
+	restored, err := c.client.core.RestoreFile(c.user.getCaller(), *remains, c.makeOpenOptions())
+	if err != nil {
+		t.returnRemains(remains, !isTimeout(err))
+		return err
+	}
+	v.file, v.draft = restored, draft{isEdit: true, isRewrite: true, sequence: restoredSequence}
+	if remains.Draft != nil {
+		request := &remains.Draft.Request
+		v.draft.isRewrite, v.draft.author = request.IsRewrite, request.User
+		c.client.setCommitted(v, !request.IsRewrite && len(request.Writes) > 0)
+	}
+	return nil
+}
+
+// reclaimLock gives l what the lease has of lock. It requires the mutex of the openFile.
+func (c *compound) reclaimLock(l *lockState, lock model.Lock) error {
+	t, v := c.client.takeover.Load(), l.open.view
+	if t == nil {
+		return errNoGrace
+	}
+	parts := selectHeldParts(t.locks[v.handle.inode], makeOwnerID(l.owner), lock)
+	var err error = errNoGrace
+	if parts != nil && v.file != nil {
+		err = c.restoreLocks(l, parts)
+	}
+	// Under a later lease the core would have granted a lock that another host can have had meanwhile.
+	if err != nil || t.lease.IsFenced() {
+		c.client.setLostLock(l.open, true)
+		return errNoGrace
+	}
+	if v.hasOnlyLockedEdits { // Nobody else has changed the bytes that the lock covers.
+		v.isUnverified.Store(false)
+	}
+	return nil
+}
+
+// selectHeldParts returns the locks of owner in inventory that make up lock, or nil if they lack a byte of it. A part
+// is shared where the host has asked for a downgrade, and has not had the reply.
+func selectHeldParts(inventory []protocol.HeldLock, owner uint64, lock model.Lock) (parts []model.Lock) {
+	missing := model.Ranges[bool]{{Start: lock.Start, End: lock.End, Value: true}}
+	for _, held := range inventory {
+		part := model.Lock{
+			Flock: held.Lock.Flock, Mode: min(held.Lock.Mode, lock.Mode),
+			Start: max(held.Lock.Start, lock.Start), End: min(held.Lock.End, lock.End),
+		}
+		if held.Lock.Owner != owner || part.Start >= part.End || part.Flock && !lock.IsEntire(lock.Mode) {
+			continue
+		}
+		parts = append(parts, part)
+		if !part.Flock {
+			missing.SetRange(model.Range[bool]{Start: part.Start, End: part.End}, nil)
+		}
+	}
+	if len(missing) > 0 {
+		return nil
+	}
+	return parts
+}
+
+// restoreLocks tells the core of parts, by requesting them again.
+func (c *compound) restoreLocks(l *lockState, parts []model.Lock) error {
+	flockMode := l.flockMode
+	defer func() { l.flockMode = flockMode }()
+	for _, part := range parts {
+		err := l.setLock(l.getFile(), c.user.getCaller(), part, nil)
+		switch {
+		case err != nil:
+			return err
+		case part.Flock:
+			flockMode = part.Mode
+		default:
+			c.client.recordLock(l, part)
+		}
+	}
+	return nil
 }
 
 func (c *client) setLostLock(open *openState, hasLostLock bool) {

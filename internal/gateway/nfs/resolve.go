@@ -61,13 +61,14 @@ func (c *client) makeHandle(location model.Location, stat *model.Stat) fileHandl
 		handle.location.Name, handle.isNameCut = location.Name[:maxHandleNameBytes], true
 		c.longNames.setValue(handle, location.Name)
 	}
-	handle.lineage, handle.incarnation = getLineage(stat), c.getIncarnation()
+	handle.revision, handle.incarnation = stat.Revision, c.getIncarnation()
 	return handle
 }
 
-// getLineage returns the oldest revision that the content of stat extends. The stat of an outdated view has the
-// AppendBase of a later revision, and then gives a lineage that no revision has any more.
-func getLineage(stat *model.Stat) model.Revision { return min(stat.AppendBase, stat.Revision) }
+// isExtendedBy reports whether the content of stat starts with all the bytes of the revision of h.
+func (h *fileHandle) isExtendedBy(stat *model.Stat) bool {
+	return stat.AppendBase <= h.revision && h.revision <= stat.Revision
+}
 
 // makeObject returns what a lookup of location finds, which has stat.
 func (c *client) makeObject(location model.Location, stat model.Stat) object {
@@ -141,7 +142,7 @@ func (c *client) resolveFile(handle fileHandle) (object, error) {
 	resolved, err := c.findNewest(handle)
 	// The client can still have such a handle open, and would take the size of another content for the end of its own.
 	isLost := v != nil || err == nil && handle.incarnation != c.getIncarnation() &&
-		getLineage(resolved.stat) != handle.lineage
+		!handle.isExtendedBy(resolved.stat)
 	if isLost {
 		return object{}, errStale
 	}
@@ -194,7 +195,7 @@ func (c *client) completeName(handle fileHandle) (model.Location, error) {
 	if !handle.isNameCut {
 		return location, nil
 	}
-	handle.lineage, handle.incarnation, handle.viewNumber = 0, 0, 0
+	handle.revision, handle.incarnation, handle.viewNumber = 0, 0, 0
 	name, isKnown := c.longNames.findValue(handle)
 	var err error
 	if !isKnown {

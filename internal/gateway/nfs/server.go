@@ -10,17 +10,21 @@ package nfs
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/rpcv2"
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
@@ -74,6 +78,8 @@ type connection struct {
 	*oncrpc.Conn
 	address netip.Addr
 	export  *export
+	// hasUnknownSession means that the peer has used a session of another gateway since it last created one here.
+	hasUnknownSession atomic.Bool
 }
 
 // NewServer listens, and returns nil if config has no export.
@@ -94,7 +100,7 @@ func NewServer(config Config, gateway Gateway) (*Server, error) {
 	}, nil
 }
 
-// Run serves until ctx ends, and then ends the lease of each client.
+// Run serves until ctx ends, and leaves the leases of its clients for another gateway to adopt.
 func (s *Server) Run(ctx context.Context) {
 	defer s.tasks.Wait()
 	defer context.AfterFunc(ctx, func() { s.listener.Close() })()
@@ -159,10 +165,10 @@ func (s *Server) logError(message, peer string, err error) {
 }
 
 // connectHost gives c its core, which acts as a host with the limits of the export.
-func (s *Server) connectHost(ctx context.Context, c *client) (err error) {
-	clusterCtx, cancel := context.WithTimeout(ctx, callTimeout)
+func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) (err error) {
+	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	c.clusterID, err = s.AwaitClusterID(clusterCtx)
+	c.clusterID, err = s.AwaitClusterID(callCtx)
 	if err != nil {
 		return err
 	}
@@ -180,11 +186,22 @@ func (s *Server) connectHost(ctx context.Context, c *client) (err error) {
 		Config:     remote.Config{Timeout: callTimeout, CacheBytes: cacheBytesPerClient, AwaitHost: c.awaitPresence},
 		KeepsViews: true,
 	}
+	config.Claim = &protocol.HostClaim{
+		Key: xxhash.Sum64String(c.owner.name), Boot: binary.BigEndian.Uint64(c.verifier[:]), Claimant: c.instanceID,
+	}
 	core, err := session.Connect(ctx, router, mux, config, frontEnd{})
 	if err != nil {
 		router.Close()
 		return err
 	}
+	inventory, err := fetchTakeover(callCtx, core.Remote(), hasContinued)
+	if err != nil {
+		core.Remote().KeepLease()
+		core.Close()
+		router.Close()
+		return err
+	}
+	c.takeover.Store(inventory)
 	c.core, c.remote, c.router = core, core.Remote(), router
 	c.remote.SetDirectoryObserver(c)
 	return nil

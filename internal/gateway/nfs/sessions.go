@@ -58,6 +58,11 @@ func (c *compound) createSession(arguments *nfsv4.CreateSession4args) error {
 	switch fore := &arguments.CsaForeChanAttrs; {
 	case arguments.CsaSequence == owner.creationSequence && owner.lastCreation != nil:
 		return c.appendResults(owner.lastCreation)
+	case owner.core != nil && c.conn.hasUnknownSession.Load(): // The host has been at another gateway meanwhile.
+		c.server.mutex.Lock()
+		defer c.server.mutex.Unlock()
+		c.server.detachClient(owner)
+		return statusError(nfsv4.NFS4ERR_STALE_CLIENTID)
 	case arguments.CsaSequence != owner.creationSequence+1:
 		return statusError(nfsv4.NFS4ERR_SEQ_MISORDERED)
 	case arguments.CsaFlags&^knownFlags != 0, fore.CaMaxrequests == 0:
@@ -82,6 +87,7 @@ func (c *compound) createSession(arguments *nfsv4.CreateSession4args) error {
 	}
 	backLimits := arguments.CsaBackChanAttrs
 	backLimits.CaMaxrequests, backLimits.CaHeaderpadsize, backLimits.CaRdmaIrd = 1, 0, nil
+	c.conn.hasUnknownSession.Store(false)
 	owner.creationSequence++
 	owner.lastCreation = &nfsv4.CreateSession4resok{
 		CsrSessionid: created.id, CsrSequence: arguments.CsaSequence, CsrFlags: flags,
@@ -126,6 +132,7 @@ func (c *compound) findSession(id sessionID) (*protocolSession, error) {
 	defer c.server.mutex.Unlock()
 	found := c.server.sessions[id]
 	if found == nil || found.client.owner.address != c.conn.address {
+		c.conn.hasUnknownSession.Store(true)
 		return nil, statusError(nfsv4.NFS4ERR_BADSESSION)
 	}
 	return found, nil

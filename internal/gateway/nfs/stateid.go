@@ -72,7 +72,7 @@ func (c *client) addState(added *state) *state {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.stateCount++
-	binary.BigEndian.PutUint32(added.id.Other[:], c.getIncarnation())
+	binary.BigEndian.PutUint32(added.id.Other[:], uint32(c.instanceID))
 	binary.BigEndian.PutUint64(added.id.Other[4:], c.stateCount)
 	c.states[added.id.Other] = added
 	return added

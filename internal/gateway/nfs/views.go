@@ -59,9 +59,21 @@ type view struct {
 	file *session.File
 	// mode is the openMode of its opens: readWriteMode only if one of them has that.
 	mode atomic.Uint32
-	// The mutex of the openFile guards these.
-	opens []*openState
-	draft draft
+	// isUnverified means that the host can have cached other content: see reclaim.go.
+	isUnverified atomic.Bool
+	// The mutex of the openFile guards these. hasOnlyLockedEdits describes the revisions since that of a
+	// reclaimed handle.
+	hasOnlyLockedEdits bool
+	opens              []*openState
+	draft              draft
+}
+
+// getContent returns nil unless the host may read and write v.
+func (v *view) getContent() *session.File {
+	if v.isUnverified.Load() {
+		return nil
+	}
+	return v.file
 }
 
 func (v *view) getMode() openMode { return openMode(v.mode.Load()) }
@@ -76,7 +88,7 @@ func (v *view) updateMode() {
 
 // accepts reports whether an open with mode joins v, when the file has newest. It requires the mutex of the openFile.
 func (v *view) accepts(mode openMode, truncates bool, newest *model.Stat) bool {
-	if v.file == nil || !v.file.CanJoin(newest) {
+	if v.getContent() == nil || !v.file.CanJoin(newest) {
 		return false
 	}
 	revision, isNeverSaved := v.file.GetStat().Revision, newest.Revision == 0
@@ -150,6 +162,15 @@ func (c *client) listViews(inode model.InodeID) []*view {
 	return nil
 }
 
+func (c *client) listAllViews() (views []*view) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, file := range c.files {
+		views = append(views, file.views...)
+	}
+	return views
+}
+
 func (c *client) findView(handle fileHandle) *view {
 	return findView(c.listViews(handle.inode), handle)
 }
@@ -190,7 +211,7 @@ func (c *client) selectLookupHandle(plain fileHandle, newest *model.Stat) (fileH
 	views := c.listViews(plain.inode)
 	var shown *view
 	for _, candidate := range views {
-		isCurrent := candidate.file != nil && candidate.file.CanJoin(newest) &&
+		isCurrent := candidate.getContent() != nil && candidate.file.CanJoin(newest) &&
 			candidate.file.GetStat().Revision >= newest.Revision
 		if isCurrent && (shown == nil || candidate.getMode() >= shown.getMode()) {
 			shown = candidate

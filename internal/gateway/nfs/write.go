@@ -98,7 +98,7 @@ func (c *compound) changeContent(id nfsv4.Stateid4, change func(*view) error) er
 		return err
 	case !found.open.mode.hasWrite():
 		return statusError(nfsv4.NFS4ERR_OPENMODE)
-	case found.open.view.file == nil:
+	case found.open.view.getContent() == nil:
 		return errIO
 	}
 	found.open.hasChanged = true
@@ -107,7 +107,7 @@ func (c *compound) changeContent(id nfsv4.Stateid4, change func(*view) error) er
 
 // changeWithoutOpen serves truncate(2), and clients that write without an open. v may be nil.
 func (c *compound) changeWithoutOpen(v *view, change func(*view) error) error {
-	if v != nil && (v.file == nil || !v.getMode().hasWrite()) { // Its readers must keep their snapshot.
+	if v != nil && (v.getContent() == nil || !v.getMode().hasWrite()) { // Its readers must keep their snapshot.
 		return c.client.redirectOpen(v.handle)
 	}
 	if v != nil {
@@ -186,8 +186,7 @@ func (c *compound) clearPrivileges(v *view) error {
 	return err
 }
 
-// resizeView makes the new size durable, since a client neither commits nor repeats it. A truncation to 0 is the start
-// of a rewrite, which has no byte to lose.
+// resizeView makes the new size durable, since a client neither commits nor repeats it.
 func (c *compound) resizeView(v *view, size uint64) error {
 	caller := c.user.getCaller()
 	err := c.clearPrivileges(v)
@@ -196,11 +195,12 @@ func (c *compound) resizeView(v *view, size uint64) error {
 	}
 	if size == 0 && !v.file.GetStatus().IsDirty { // O_TRUNC arrives in this form after an open by handle.
 		truncator, err := v.file.Reopen(caller, session.OpenOptions{Write: true, Truncate: true})
-		if err == nil {
-			truncator.Close()
-			c.client.recordRewrite(v, &c.user)
+		if err != nil {
+			return err
 		}
-		return err
+		truncator.Close()
+		c.client.recordRewrite(v, &c.user)
+		return v.file.StageDraft(caller)
 	}
 	c.client.beginChange(v, &c.user)
 	v.draft.isEdit = true
@@ -228,7 +228,7 @@ func (c *compound) commitFile() error {
 
 func (c *compound) commitView(v *view) error {
 	switch {
-	case v.file == nil:
+	case v.getContent() == nil:
 		return errIO
 	case v.draft.isPureAppend():
 		return c.publishView(v)
@@ -248,7 +248,7 @@ func (c *compound) publishView(v *view) error {
 }
 
 // getWriteVerifier changes when uncommitted writes can have been lost, which makes the client send them again.
-func (c *client) getWriteVerifier() uint64 { return c.id + c.failureCount.Load() }
+func (c *client) getWriteVerifier() uint64 { return c.instanceID + c.failureCount.Load() }
 
 // publishGuardedViews precedes the unlock of a lock that was granted when client.changeCount was grantSequence. A lock
 // often guards other files, so it publishes those that the caller alone has changed and committed since.

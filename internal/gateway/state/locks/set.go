@@ -109,6 +109,17 @@ func (s *Set) DropLeases(isSelected func(model.LeaseEpoch) bool) bool {
 	return s.held.countLocks() < lockCount || s.getHead().getLength() < waiterCount
 }
 
+// DropWaiters removes the waiters of epoch, and reports whether any existed.
+func (s *Set) DropWaiters(epoch model.LeaseEpoch) bool {
+	waiterCount := s.loadQueue().getLength()
+	for index := waiterCount - 1; index >= 0; index-- {
+		if s.getHead().getWaiter(index).lock.Epoch == epoch {
+			s.Waiters = s.getHead().removeWaiter(index)
+		}
+	}
+	return s.getHead().getLength() < waiterCount
+}
+
 // IsLockedEntirely reports whether one owner holds every byte exclusively. s may be nil.
 func (s *Set) IsLockedEntirely() bool {
 	return s != nil && s.held.countLocks() == 1 && cmp.Or(s.findEntireLock(true), s.findEntireLock(false)) != nil

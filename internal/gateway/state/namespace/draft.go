@@ -35,6 +35,10 @@ type StagedDraft struct {
 	Command SaveCommand
 	// RenameCount is that of the file when the draft was staged. It orders a handle's drafts on different shards.
 	RenameCount uint64
+	// These describe the request as it was sent. WriteBounds has the start and the end of each of its writes.
+	Retained      uint64
+	WriteBounds   []uint64
+	WasUnfinished bool
 }
 
 // DraftEnd ends a draft on the shards that its file had left before it reached RenameCount.
@@ -87,6 +91,10 @@ func loadDraft(reader kv.Reader, end *DraftEnd) *StagedDraft {
 func stageDraft(txn *statemachine.Txn, command *SaveCommand, entry *Entry, end *DraftEnd, previous *StagedDraft) error {
 	draft := &StagedDraft{Command: *command, RenameCount: end.RenameCount}
 	request := &draft.Command.Request
+	draft.Retained, draft.WasUnfinished = request.Retained, request.Unfinished
+	for _, write := range request.Writes {
+		draft.WriteBounds = append(draft.WriteBounds, write.Offset, write.End())
+	}
 	err := cmp.Or(restrictSquashedSave(command, entry), includeBase(txn, request))
 	switch {
 	case err != nil:
@@ -135,7 +143,7 @@ func endDraft(txn *statemachine.Txn, draft *StagedDraft, keepsCopy bool) {
 	} else {
 		kv.SetUint64(txn, countKey, remainingCount)
 	}
-	if keepsCopy && copyDraft(txn, *draft) != nil {
+	if keepsCopy && request.Size > 0 && copyDraft(txn, *draft) != nil {
 		draftOrphaned.Send(txn, model.RootDirectory.Home(), draft)
 		return
 	}

@@ -84,14 +84,20 @@ func (z *DraftEnd) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StagedDraft) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Command.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Command")
 		return
 	}
 	o = msgp.AppendUint64(o, z.RenameCount)
+	o = msgp.AppendUint64(o, z.Retained)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.WriteBounds)))
+	for za0001 := range z.WriteBounds {
+		o = msgp.AppendUint64(o, z.WriteBounds[za0001])
+	}
+	o = msgp.AppendBool(o, z.WasUnfinished)
 	return
 }
 
@@ -120,6 +126,43 @@ func (z *StagedDraft) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Retained, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retained")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriteBounds")
+			return
+		}
+		if cap(z.WriteBounds) >= int(zb0002) {
+			z.WriteBounds = (z.WriteBounds)[:zb0002]
+		} else {
+			z.WriteBounds = make([]uint64, zb0002)
+		}
+		for za0001 := range z.WriteBounds {
+			z.WriteBounds[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WriteBounds", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WasUnfinished, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasUnfinished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -134,6 +177,6 @@ func (z *StagedDraft) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StagedDraft) Msgsize() (s int) {
-	s = 1 + z.Command.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Command.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.WriteBounds) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }

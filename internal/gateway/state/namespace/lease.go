@@ -46,7 +46,11 @@ func newFencedError(epoch model.LeaseEpoch) error {
 
 // CheckLease returns nil if epoch is a live lease of host.
 func CheckLease(reader kv.Reader, epoch model.LeaseEpoch, host string) error {
-	lease := GetLease(reader, epoch)
+	return checkLeaseRecord(reader, GetLease(reader, epoch), epoch, host)
+}
+
+// checkLeaseRecord is CheckLease for lease, the record of epoch or nil.
+func checkLeaseRecord(reader kv.Reader, lease *LeaseRecord, epoch model.LeaseEpoch, host string) error {
 	switch {
 	case lease == nil && !wasRegistered(reader, epoch):
 		return statemachine.NewPending(makeLeaseSignal(epoch), "the lease is being registered")

@@ -199,4 +199,5 @@ func Register(registry *statemachine.Registry) {
 	registerRounds(registry)
 	registerRetainedCopies(registry)
 	registerDrafts(registry)
+	registerAdoption(registry)
 }

@@ -268,4 +268,6 @@ type LeaseRecord struct {
 	HeldName bool
 	// RefusesRenewals is set on the lease's home by RefuseRenewals.
 	RefusesRenewals bool
+	// AdoptionCount is that of protocol.Lease.
+	AdoptionCount uint32
 }

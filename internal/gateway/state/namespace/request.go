@@ -53,7 +53,7 @@ func (c *LockCommand) GetHeader() (*Origin, model.RequestID, *model.Location) {
 func applyOnce[M Mutation](apply func(*statemachine.Txn, M) (*Result, error)) func(*statemachine.Txn, M) (*Result, error) {
 	return func(txn *statemachine.Txn, command M) (*Result, error) {
 		origin, id, _ := command.GetHeader()
-		leaseErr := CheckLease(txn, id.Epoch, origin.Host)
+		leaseErr := checkRequestLease(txn, &id, origin.Host)
 		if leaseErr != nil && !isFormerHolder(txn, id.Epoch, origin.Host) {
 			return nil, leaseErr
 		}

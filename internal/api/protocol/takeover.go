@@ -1,0 +1,70 @@
+package protocol
+
+import (
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+// The client of an NFS host runs in a gateway. When the host moves to another gateway, the client there adopts its
+// lease, with the locks and the staged drafts. The earlier client can then change nothing.
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple HostClaim InventoryRequest Inventory HeldLock CreatedFile Draft
+//msgp:replace statemachine.ShardID with:uint32
+
+// adoptionShift leaves a request slot 2^40 sequence numbers between two adoptions.
+const adoptionShift = 40
+
+// GetFirstSequence returns the least model.RequestID.Sequence that a lease accepts after adoptionCount adoptions.
+func GetFirstSequence(adoptionCount uint32) uint64 { return uint64(adoptionCount) << adoptionShift }
+
+// HostClaim says that the caller is now the client of a host.
+type HostClaim struct {
+	// Key, with the host's name, identifies the machine, and Boot one run of it. The lease of another run is ended.
+	Key, Boot uint64
+	// Claimant is random, and identifies the client.
+	Claimant uint64
+	// IsReplacement means that the caller has had a lease. It gets status.Stale if another client has claimed the host.
+	IsReplacement bool
+}
+
+// InventoryRequest asks what an adopted lease has on one shard. It waits until that shard knows of the adoption.
+type InventoryRequest struct {
+	Shard statemachine.ShardID
+	Lease LeaseRequest
+	// LastDraftID is 0, or that of the previous reply. Only the first reply has more than drafts.
+	LastDraftID uint64
+}
+
+// GetShard implements Routed.
+func (r *InventoryRequest) GetShard() statemachine.ShardID { return r.Shard }
+
+// Inventory is what the earlier clients of a lease have left.
+type Inventory struct {
+	Locks []HeldLock
+	// CreatedFiles have not been saved yet.
+	CreatedFiles []CreatedFile
+	Drafts       []Draft
+	// More means that further drafts follow.
+	More bool
+}
+
+// HeldLock is one range of one owner.
+type HeldLock struct {
+	File model.FileRef
+	Lock model.Lock
+}
+
+// CreatedFile is a name that ends with the lease unless it is saved.
+type CreatedFile struct {
+	File        model.FileRef
+	IsExclusive bool
+}
+
+// Draft is a staged draft.
+type Draft struct {
+	// Request has staged it. Its BaseSnapshot has the bytes of Writes in place of those that they replace.
+	Request SaveRequest
+	// RenameCount is greater in the newer of two drafts with one id.
+	RenameCount uint64
+}

@@ -1,0 +1,66 @@
+package remote
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+// Name returns the request that renews or releases l.
+func (l *Lease) Name() *protocol.LeaseRequest {
+	return &protocol.LeaseRequest{Epoch: l.epoch, AdoptionCount: l.adoptionCount}
+}
+
+// addClaim sends request to the shard that knows the host of Config.Claim, if there is one.
+func (c *Client) addClaim(request *protocol.AcquireLeaseRequest) {
+	if c.config.Claim != nil {
+		request.Claim = new(*c.config.Claim)
+		request.Claim.IsReplacement = c.lease.Load() != nil
+		request.Shard = statemachine.ShardID(1 + request.Claim.Key%uint64(c.router.ShardCount()))
+	}
+}
+
+// IsSuperseded reports whether c is known to get no further lease, because another Client has claimed its host.
+func (c *Client) IsSuperseded() bool { return c.isSuperseded.Load() }
+
+// KeepLease makes Close leave the lease with its locks and drafts, for another Client to adopt before it expires.
+func (c *Client) KeepLease() { c.keepsLease.Store(true) }
+
+// FetchInventory returns what earlier clients have left under held. It needs every shard unless held is new.
+func (c *Client) FetchInventory(ctx context.Context, held *Lease) (*protocol.Inventory, error) {
+	inventory := &protocol.Inventory{}
+	if held.adoptionCount == 0 {
+		return inventory, nil
+	}
+	var mutex sync.Mutex
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(MaintenanceParallelism)
+	for index := range c.router.ShardCount() {
+		calls.Go(func() error {
+			request := &protocol.InventoryRequest{Shard: statemachine.ShardID(index + 1), Lease: *held.Name()}
+			for {
+				page, err := Call(ctx, c, mountrpc.ListInventory, request)
+				if err != nil {
+					return err
+				}
+				mutex.Lock()
+				inventory.Locks = append(inventory.Locks, page.Locks...)
+				inventory.CreatedFiles = append(inventory.CreatedFiles, page.CreatedFiles...)
+				inventory.Drafts = append(inventory.Drafts, page.Drafts...)
+				mutex.Unlock()
+				if !page.More {
+					return nil
+				}
+				request.LastDraftID = page.Drafts[len(page.Drafts)-1].Request.DraftID
+			}
+		})
+	}
+	err := calls.Wait()
+	c.NoteFencing(held, err)
+	return inventory, err
+}

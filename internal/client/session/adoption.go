@@ -1,0 +1,96 @@
+package session
+
+import (
+	"cmp"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/handle"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+)
+
+// A Session that has adopted its lease continues the handles of an earlier one from their staged drafts.
+
+// draftSerialBits of a labelled draft's id tell the handles with one label apart.
+const draftSerialBits = 16
+
+// SetDraftLabel lets a later Session recognize the draft of f by HasLabel. It must precede the first staging.
+func (f *File) SetDraftLabel(label uint64) {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	h := f.handle
+	h.draftID = cmp.Or(h.draftID, label<<draftSerialBits|uint64(h.id)%(1<<draftSerialBits))
+}
+
+// HasLabel reports whether draft is that of a File with label.
+func HasLabel(draft *protocol.Draft, label uint64) bool {
+	return draft.Request.DraftID>>draftSerialBits == label<<draftSerialBits>>draftSerialBits
+}
+
+func (h *openHandle) getDraftID() uint64 { return cmp.Or(h.draftID, uint64(h.id)) }
+
+// Remains is what the inventory of Lease has of one handle. Draft or Creation is not nil.
+type Remains struct {
+	Lease    *remote.Lease
+	Draft    *protocol.Draft
+	Creation *protocol.CreatedFile
+}
+
+// GetFileRef returns where the file of r was.
+func (r *Remains) GetFileRef() model.FileRef {
+	if r.Creation != nil {
+		return r.Creation.File
+	}
+	return r.Draft.Request.File
+}
+
+// RestoreFile returns a writable File with the unsaved changes of remains. Of options it uses only CheckAccess.
+func (s *Session) RestoreFile(caller Caller, remains Remains, options OpenOptions) (*File, error) {
+	ref := remains.GetFileRef()
+	reply, err := s.remote.FetchFile(s.remote.NewCallContext(), &protocol.GetFileRequest{File: ref}, false)
+	switch {
+	case err == nil:
+		ref.Location = reply.Location
+	case remote.IsGone(err) && remains.Draft != nil: // Its save becomes a conflict copy.
+		reply, err = &protocol.FileReply{Snapshot: *remains.Draft.Request.BaseSnapshot}, nil
+	}
+	if err == nil && options.CheckAccess != nil {
+		err = options.CheckAccess(reply.Snapshot.Stat.Attributes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if remains.Lease.IsFenced() { // The end of the lease has made the draft a conflict copy.
+		return nil, remote.ErrFenced
+	}
+	start := openStart{caller: caller, location: ref.Location, lease: remains.Lease, lockSequence: s.lockSequence}
+	return s.restoreHandle(s.addInode(ref, &reply.Snapshot.Stat), &remains, start), nil
+}
+
+func (s *Session) restoreHandle(file *inode, remains *Remains, start openStart) *File {
+	content := handle.RestoreCreation(model.Snapshot{Stat: file.newest})
+	if remains.Draft != nil {
+		content = handle.Restore(&remains.Draft.Request)
+	}
+	h := s.addHandle(file, content, start)
+	opened := h.addFile(start, &OpenOptions{Write: true})
+	s.dirty.add(h)
+	if remains.Creation != nil && remains.Creation.IsExclusive {
+		h.claimName()
+	}
+	if remains.Draft == nil {
+		return opened
+	}
+	request := &remains.Draft.Request
+	h.recordAuthor(start.caller)
+	h.draftID, h.saving.hasDraft, h.user = request.DraftID, true, request.User
+	if request.ClearsPrivileges {
+		h.writing.unprivilegedWriter = request.User
+	}
+	if request.Locked { // An unknown task has made the changes under a lock.
+		h.authors.lockedTasks = []TaskID{0}
+	}
+	return opened
+}

@@ -1,0 +1,227 @@
+package nfs
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/client/session"
+)
+
+// No gateway replicates the state of its clients. The cluster has the lease of a host with its locks and drafts, and
+// the host has the list of its opens and locks. So any gateway can take a host over:
+//
+//  1. It adopts the lease, which keeps the earlier gateway from any further change, and fetches its inventory.
+//  2. The host reclaims its opens and locks, and gets what the inventory has for them: see reclaim.go. Other hosts need
+//     no grace period, because the locks have never been free.
+//  3. What the host has not reclaimed belongs to a close or an unlock that the failure has interrupted, and which it
+//     will not repeat. The gateway finishes those.
+
+// takeover is the inventory of a client's first lease until the end of its reclaims.
+type takeover struct {
+	lease *remote.Lease
+	// hasContinued means that the host has shown state of another gateway. Otherwise it has mounted afresh.
+	hasContinued atomic.Bool
+	locks        map[model.InodeID][]protocol.HeldLock
+
+	mutex sync.Mutex
+	// drafts and creations have what no open has taken. refusedDrafts belong to opens that could not be continued.
+	drafts, refusedDrafts []*protocol.Draft
+	creations             map[model.InodeID]*protocol.CreatedFile
+	hasDraft              map[model.InodeID]bool
+}
+
+func fetchTakeover(ctx context.Context, transport *remote.Client, hasContinued bool) (*takeover, error) {
+	t := &takeover{
+		lease: transport.GetLease(), locks: map[model.InodeID][]protocol.HeldLock{},
+		creations: map[model.InodeID]*protocol.CreatedFile{}, hasDraft: map[model.InodeID]bool{},
+	}
+	t.hasContinued.Store(hasContinued)
+	inventory, err := transport.FetchInventory(ctx, t.lease)
+	if t.lease.IsFenced() {
+		return t, nil
+	}
+	for _, held := range inventory.Locks {
+		t.locks[held.File.Inode] = append(t.locks[held.File.Inode], held)
+	}
+	for _, created := range inventory.CreatedFiles {
+		t.creations[created.File.Inode] = &created
+	}
+	// A renamed file can have left an older copy of its draft on another shard.
+	slices.SortFunc(inventory.Drafts, func(a, b protocol.Draft) int {
+		return cmp.Or(cmp.Compare(a.Request.DraftID, b.Request.DraftID), cmp.Compare(b.RenameCount, a.RenameCount))
+	})
+	hasSameID := func(a, b protocol.Draft) bool { return a.Request.DraftID == b.Request.DraftID }
+	for _, staged := range slices.CompactFunc(inventory.Drafts, hasSameID) {
+		t.drafts, t.hasDraft[staged.Request.File.Inode] = append(t.drafts, &staged), true
+	}
+	return t, err
+}
+
+// makeDraftLabel names the draft of the view with handle.
+func makeDraftLabel(handle fileHandle) uint64 { return xxhash.Sum64(handle.appendFields(nil)) }
+
+// isContinuous reports whether the host has had this lease ever since it got handle. Otherwise a draft of that handle
+// can have become a conflict copy.
+func (t *takeover) isContinuous(handle fileHandle) bool {
+	return handle.incarnation == getIncarnation(t.lease) && !t.lease.IsFenced()
+}
+
+// takeRemains returns the unsaved changes of the view with handle, or nil. It fails if they cannot be continued.
+func (t *takeover) takeRemains(handle fileHandle, mode openMode) (*session.Remains, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var labelled []*protocol.Draft
+	label := makeDraftLabel(handle)
+	t.drafts = slices.DeleteFunc(t.drafts, func(candidate *protocol.Draft) bool {
+		if session.HasLabel(candidate, label) {
+			labelled = append(labelled, candidate)
+		}
+		return slices.Contains(labelled, candidate)
+	})
+	remains := &session.Remains{Lease: t.lease, Creation: t.creations[handle.inode]}
+	switch {
+	case len(labelled) == 1 && labelled[0].Request.File.Inode == handle.inode:
+		remains.Draft = labelled[0]
+	case len(labelled) > 0: // The view has lost a race, or an earlier one with its handle could not publish.
+		t.refusedDrafts = append(t.refusedDrafts, labelled...)
+		return nil, errIO
+	case remains.Creation == nil || !mode.hasWrite() || t.hasDraft[handle.inode] || !t.isContinuous(handle):
+		return nil, nil
+	}
+	delete(t.creations, handle.inode)
+	return remains, nil
+}
+
+// returnRemains undoes takeRemains. With isRefused the draft will become a conflict copy.
+func (t *takeover) returnRemains(remains *session.Remains, isRefused bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if remains.Creation != nil {
+		t.creations[remains.Creation.File.Inode] = remains.Creation
+	}
+	switch {
+	case remains.Draft == nil:
+	case isRefused:
+		t.refusedDrafts = append(t.refusedDrafts, remains.Draft)
+	default:
+		t.drafts = append(t.drafts, remains.Draft)
+	}
+}
+
+// listUnreclaimed returns the remains that no open has taken, and those that must become conflict copies.
+func (t *takeover) listUnreclaimed() (closed, abandoned []session.Remains) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, staged := range t.drafts {
+		closed = append(closed, session.Remains{Lease: t.lease, Draft: staged})
+	}
+	for inode, created := range t.creations {
+		if !t.hasDraft[inode] {
+			closed = append(closed, session.Remains{Lease: t.lease, Creation: created})
+		}
+	}
+	for _, staged := range t.refusedDrafts {
+		abandoned = append(abandoned, session.Remains{Lease: t.lease, Draft: staged})
+	}
+	if !t.hasContinued.Load() {
+		return nil, append(abandoned, closed...)
+	}
+	return closed, abandoned
+}
+
+// finishTakeover is step 3. It publishes before it unlocks.
+func (c *compound) finishTakeover(t *takeover) (err error) {
+	closed, abandoned := t.listUnreclaimed()
+	for _, remains := range closed {
+		publishErr := c.publishRemains(remains)
+		if publishErr != nil && !isTimeout(publishErr) {
+			abandoned = append(abandoned, remains)
+		}
+		err = cmp.Or(err, publishErr)
+	}
+	for _, remains := range abandoned {
+		request := &protocol.SaveRequest{File: remains.GetFileRef(), Abandon: true}
+		if remains.Draft != nil {
+			request.DraftID = remains.Draft.Request.DraftID
+		}
+		transport := c.client.remote
+		_, abandonErr := remote.Mutate(transport.NewCallContext(), transport, t.lease, mountrpc.Save, request,
+			&request.ID)
+		err = cmp.Or(err, abandonErr)
+	}
+	unlocks, endsExclusiveLock := c.client.listUnreclaimedLocks(t)
+	err = cmp.Or(err, c.publishRestoredViews(endsExclusiveLock))
+	for _, request := range unlocks {
+		err = cmp.Or(c.client.remote.LowerLock(c.client.remote.NewCallContext(), t.lease, request), err)
+	}
+	return err
+}
+
+func (c *compound) publishRemains(remains session.Remains) error {
+	restored, err := c.client.core.RestoreFile(c.user.getCaller(), remains, session.OpenOptions{})
+	if err != nil {
+		return remote.IgnoreGone(err)
+	}
+	defer restored.Close()
+	return restored.PublishDraft(c.user.getCaller())
+}
+
+// publishRestoredViews publishes the drafts whose writers have all closed. After an unlock it also publishes the edits
+// in place, since any of them can have been made under that lock.
+func (c *compound) publishRestoredViews(followsUnlock bool) (err error) {
+	for _, v := range c.client.listAllViews() {
+		file := c.client.lockFile(v.handle.inode)
+		if v.draft.sequence == restoredSequence && (!v.getMode().hasWrite() || followsUnlock && !v.draft.isRewrite) {
+			err = cmp.Or(c.publishView(v), err)
+		}
+		c.client.unlockFile(file)
+	}
+	return err
+}
+
+// listUnreclaimedLocks returns the unlocks for the ranges of the inventory that no lock state has.
+func (c *client) listUnreclaimedLocks(t *takeover) (unlocks []*protocol.LockRequest, endsExclusiveLock bool) {
+	for inode, inventory := range t.locks {
+		file := c.lockFile(inode)
+		for _, held := range inventory {
+			for _, unclaimed := range file.subtractLocks(held.Lock) {
+				lock := model.Lock{Owner: held.Lock.Owner, Flock: held.Lock.Flock, Start: unclaimed.Start,
+					End: unclaimed.End}
+				unlocks = append(unlocks, &protocol.LockRequest{File: held.File, Lock: lock})
+				endsExclusiveLock = endsExclusiveLock || held.Lock.Mode == model.LockExclusive
+			}
+		}
+		c.unlockFile(file)
+	}
+	return unlocks, endsExclusiveLock
+}
+
+// subtractLocks returns the parts of lock that its owner does not have through any open of f.
+func (f *openFile) subtractLocks(lock model.Lock) model.Ranges[bool] {
+	remaining := model.Ranges[bool]{{Start: lock.Start, End: lock.End, Value: true}}
+	for _, v := range f.views {
+		for _, open := range v.opens {
+			for _, l := range open.locks {
+				switch {
+				case makeOwnerID(l.owner) != lock.Owner:
+				case lock.Flock && l.flockMode != model.LockNone:
+					return nil
+				case !lock.Flock:
+					for _, held := range l.ranges {
+						remaining.SetRange(model.Range[bool]{Start: held.Start, End: held.End}, nil)
+					}
+				}
+			}
+		}
+	}
+	return remaining
+}

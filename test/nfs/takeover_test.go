@@ -1,0 +1,157 @@
+package nfs
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/nfsclient"
+)
+
+func TestTakeoverKeepsLocksAndDrafts(t *testing.T) {
+	f := newClusterFixture(t, devcluster.Config{NFSExport: devcluster.LoopbackExport})
+	for _, name := range []string{"lock", "rewritten", "truncated", "log"} {
+		f.writeFile(name, "old content")
+	}
+	f.importObject("edited", strings.Repeat("a", 1<<20))
+	writer := f.mountHost(0)
+	writer.runSource(`
+		set_user(1000)
+		lock = os.open("lock", os.O_RDWR)
+		fcntl.flock(lock, fcntl.LOCK_EX)
+		rewritten, truncated = (os.open(name, os.O_WRONLY | os.O_TRUNC) for name in ("rewritten", "truncated"))
+		created, bare = (os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o444) for name in ("created", "bare"))
+		log = os.open("log", os.O_WRONLY | os.O_APPEND)
+		os.write(rewritten, b"r" * 500000)`)
+	require.NoError(t, os.Chmod(f.getPath("edited"), 0o666))
+	writer.runSource(`
+		edited = os.open("edited", os.O_RDWR)
+		fcntl.lockf(edited, fcntl.LOCK_EX, 100, 0)
+		def write_all(text):
+			for descriptor in rewritten, created, edited, log:
+				os.write(descriptor, text + b" committed,")
+				os.fsync(descriptor)
+				os.write(descriptor, b"cached,")`)
+	localLock, localEdited := f.openFile("lock"), f.openFile("edited")
+
+	var expected string
+	for _, move := range []struct {
+		fault       string
+		targetIndex int
+	}{{"killed", 1}, {"running", 2}, {"left", 1}, {"stopped", 0}} {
+		writer.runSource(fmt.Sprintf(`write_all(b%q)`, move.fault))
+		expected += move.fault + " committed,cached,"
+		switch move.fault {
+		case "killed":
+			f.cluster.Gateways[0].Kill()
+		case "stopped":
+			require.NoError(t, f.cluster.Gateways[0].Restart(t.Context()))
+			f.cluster.Gateways[1].Stop()
+		}
+		writer.SetTarget(f.cluster.Info.NFSAddresses[move.targetIndex])
+		writer.runSource(`os.stat("lock")`)
+		require.ErrorIs(t, unix.Flock(int(localLock.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EAGAIN)
+		require.ErrorIs(t, setRangeLock(localEdited, unix.F_RDLCK, 99, 1), unix.EAGAIN)
+		f.requireContent("rewritten", "old content")
+	}
+
+	writer.runSource(`
+		os.write(truncated, b"new")
+		os.write(bare, b"new")
+		for descriptor in rewritten, truncated, created, bare, edited, log, lock:
+			os.fsync(descriptor)
+			os.close(descriptor)`)
+	f.requireContent("rewritten", strings.Repeat("r", 500_000)+expected)
+	f.requireContent("truncated", "new")
+	f.requireContent("created", expected)
+	f.requireContent("bare", "new")
+	f.requireContent("edited", expected+strings.Repeat("a", 1<<20-len(expected)))
+	f.requireContent("log", "old content"+expected)
+	require.NoError(t, unix.Flock(int(localLock.Fd()), unix.LOCK_EX|unix.LOCK_NB))
+	require.NoError(t, setRangeLock(localEdited, unix.F_WRLCK, 0, 0))
+	require.Empty(t, f.listConflictCopies())
+}
+
+func TestLockHolderContinuesAfterItsOwnEdits(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("records", "aaaa")
+	holder := f.mountHost(0)
+	holder.runSource(`
+		records = os.open("records", os.O_RDWR)
+		for offset in range(3):
+			fcntl.lockf(records, fcntl.LOCK_UN)
+			fcntl.lockf(records, fcntl.LOCK_EX)
+			os.pwrite(records, b"b", offset)`)
+	holder.SetTarget(f.cluster.Info.NFSAddresses[1])
+	holder.runSource(`fcntl.lockf(records, fcntl.LOCK_UN)`)
+	f.requireContent("records", "bbba")
+}
+
+func TestChangedFileContinuesOnlyUnderALock(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("records", "aaaa")
+	idle := f.mountHost(0)
+	idle.runSource(`
+		records = os.open("records", os.O_RDWR)
+		assert_equal(os.read(records, 4), b"aaaa")`)
+	f.writeFile("records", "bb")
+	idle.SetTarget(f.cluster.Info.NFSAddresses[1])
+	idle.runSource(`
+		os.stat(".")
+		os.pwrite(records, b"c", 0)
+		assert_equal(get_errno(os.fsync, records), "EIO")
+		fcntl.lockf(records, fcntl.LOCK_EX)
+		assert_equal(os.pread(records, 4, 0), b"bb")
+		os.pwrite(records, b"d", 0)
+		fcntl.lockf(records, fcntl.LOCK_UN)`)
+	f.requireContent("records", "db")
+}
+
+func TestTakeoverFinishesAnInterruptedCloseAndFencesTheEarlierGateway(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("report", "previous")
+	f.writeFile("kept", "content")
+	ctx, owner := t.Context(), nfsv4.ClientOwner4{CoOwnerid: []byte(f.name)}
+	var conns [2]*nfsclient.Conn
+	for index := range conns {
+		conn, err := nfsclient.Dial(ctx, f.cluster.Info.NFSAddresses[index])
+		require.NoError(t, err)
+		defer conn.Close()
+		conns[index] = conn
+	}
+	earlier, err := conns[0].CreateSession(ctx, owner)
+	require.NoError(t, err)
+	directory := f.lookupPath(earlier, f.name)
+	file, err := earlier.OpenFile(ctx, directory, makeOpen("report", nfsv4.OPEN4_SHARE_ACCESS_BOTH))
+	require.NoError(t, err)
+	locker := &nfsv4.Locker4_TRUE{OpenOwner: nfsv4.OpenToLockOwner4{OpenStateid: file.StateID}}
+	lock := nfsv4.Lock4args{Locktype: nfsv4.WRITE_LT, Length: 8, Locker: locker}
+	_, err = file.Call(ctx, &nfsv4.NfsArgop4_OP_LOCK{Oplock: lock})
+	require.NoError(t, err)
+	require.NoError(t, file.WriteBytes(ctx, []byte("PREV"), 0))
+
+	_, err = conns[1].Send(ctx, earlier.TakeSlot())
+	requireStatus(t, nfsv4.NFS4ERR_BADSESSION, err)
+	later, err := conns[1].CreateSession(ctx, owner)
+	require.NoError(t, err)
+	local := f.openFile("report")
+	require.ErrorIs(t, setRangeLock(local, unix.F_WRLCK, 0, 0), unix.EAGAIN)
+
+	// These requests stand for those that a paused gateway runs late.
+	require.Error(t, file.WriteBytes(ctx, []byte("late"), 4))
+	_, err = earlier.Call(ctx, nfsclient.PutHandle(directory), makeRemoval("kept"))
+	require.Error(t, err)
+
+	_, err = later.Call(ctx, &nfsv4.NfsArgop4_OP_RECLAIM_COMPLETE{})
+	require.NoError(t, err)
+	require.NoError(t, setRangeLock(local, unix.F_WRLCK, 0, 0))
+	f.requireContent("report", "PREVious")
+	f.requireContent("kept", "content")
+	require.Empty(t, f.listConflictCopies())
+}
