@@ -40,8 +40,9 @@ const (
 type Cache struct {
 	capacity int
 
-	mutex  sync.Mutex
-	shards map[statemachine.ShardID]*shardLease
+	mutex sync.Mutex
+	// shards is indexed by shard. An element is nil before its first use.
+	shards []*shardLease
 	// Invariant: both maps have the same values.
 	byInode    map[model.InodeID]*cachedDirectory
 	byLocation map[model.Location]*cachedDirectory
@@ -65,14 +66,17 @@ type shardLease struct {
 
 // cachedDirectory is one directory. Its times are on clock.Now.
 type cachedDirectory struct {
-	location model.Location
-	lease    *shardLease
+	lease *shardLease
+	// parent saves a search in Cache.byInode. It can be nil or dropped.
+	parent    *cachedDirectory
+	isDropped bool
 	// isParent means that a subdirectory has been cached.
 	isParent bool
 	// isQueued means that Cache.lookedUp has the directory.
 	isQueued bool
 	// lookupTime is the last lookup of the directory itself, and enterTime that of a name below it.
 	useTime, lookupTime, enterTime, nextReportTime time.Duration
+	location                                       model.Location
 	stat                                           model.Stat
 }
 
@@ -94,7 +98,6 @@ type Ticket struct {
 func NewCache(capacity int) *Cache {
 	return &Cache{
 		capacity:   capacity,
-		shards:     map[statemachine.ShardID]*shardLease{},
 		byInode:    map[model.InodeID]*cachedDirectory{},
 		byLocation: map[model.Location]*cachedDirectory{},
 		round:      maxUnusedRoundCount,
@@ -113,8 +116,12 @@ func (c *Cache) Get(location model.Location) (model.Stat, time.Duration, bool) {
 func (c *Cache) Lookup(location model.Location) (model.Stat, time.Duration, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	directory, now := c.byLocation[location], clock.Now()
-	c.enterDirectory(location.Directory, now)
+	parent, now := c.byInode[location.Directory], clock.Now()
+	c.enterDirectory(parent, now)
+	if parent != nil && !parent.isParent { // At worst this costs the lookup that sets isParent.
+		return model.Stat{}, 0, false
+	}
+	directory := c.byLocation[location]
 	if directory != nil {
 		c.recordLookup(directory, now)
 	}
@@ -137,13 +144,14 @@ func (c *Cache) markUsed(directory *cachedDirectory, now time.Duration) {
 	}
 }
 
-// enterDirectory records the use of a path through id and its ancestors.
-func (c *Cache) enterDirectory(id model.InodeID, now time.Duration) {
-	// Outdated locations can form a cycle.
-	for entered := c.byInode[id]; entered != nil && entered.enterTime != now; {
+// enterDirectory records the use of a path through entered, which may be nil, and its ancestors.
+func (c *Cache) enterDirectory(entered *cachedDirectory, now time.Duration) {
+	for ; entered != nil && entered.enterTime != now; entered = entered.parent { // Outdated locations can form a cycle.
 		c.markUsed(entered, now)
 		entered.enterTime = now
-		entered = c.byInode[entered.location.Directory]
+		if entered.location.Directory != model.RootParent && (entered.parent == nil || entered.parent.isDropped) {
+			entered.parent = c.byInode[entered.location.Directory]
+		}
 	}
 }
 
@@ -172,8 +180,9 @@ func (c *Cache) BeginRenewals(isSelected func(statemachine.ShardID) bool) (ticke
 	now := clock.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for shard, lease := range c.shards {
-		if now-lease.renewalTime < minRenewalInterval || !isSelected(shard) {
+	for index, lease := range c.shards {
+		shard := statemachine.ShardID(index)
+		if lease == nil || now-lease.renewalTime < minRenewalInterval || !isSelected(shard) {
 			continue
 		}
 		lease.renewalTime = now
@@ -258,11 +267,16 @@ func (c *Cache) applyChanges(lease *shardLease, changes []Change) {
 func (c *Cache) ApplyRecall(recall *Recall) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.getLease(recall.Shard).recallCount++
+	if int(recall.Shard) < len(c.shards) { // Otherwise no lookup on that shard has begun.
+		c.getLease(recall.Shard).recallCount++
+	}
 	c.dropDirectory(c.byInode[recall.Directory])
 }
 
 func (c *Cache) getLease(shard statemachine.ShardID) *shardLease {
+	if missingCount := int(shard) + 1 - len(c.shards); missingCount > 0 {
+		c.shards = append(c.shards, make([]*shardLease, missingCount)...)
+	}
 	lease := c.shards[shard]
 	if lease == nil {
 		lease = &shardLease{renewalTime: -minRenewalInterval, useRound: c.round}
@@ -306,5 +320,6 @@ func (c *Cache) dropDirectory(directory *cachedDirectory) {
 		delete(c.byInode, directory.stat.Inode)
 		delete(c.byLocation, directory.location)
 		directory.lease.directoryCount--
+		directory.isDropped, directory.parent = true, nil
 	}
 }

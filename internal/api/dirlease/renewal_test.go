@@ -13,7 +13,9 @@ import (
 // beginRound begins the renewals of the next periodic round.
 func beginRound(cache *Cache) []Ticket {
 	for _, lease := range cache.shards {
-		lease.renewalTime -= minRenewalInterval
+		if lease != nil {
+			lease.renewalTime -= minRenewalInterval
+		}
 	}
 	cache.EndRound()
 	return cache.BeginRenewals(SelectAll)

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
@@ -14,6 +15,7 @@ const (
 	// It includes the 0.35 ms for which a busy gateway leaves a request unread.
 	nearRoundTrip = 900 * time.Microsecond
 	nearLifetime  = time.Hour
+	nearSlotCount = 256
 )
 
 // roundTripEstimator tracks the latency of calls that never wait for a commit or the bucket, with the
@@ -21,28 +23,21 @@ const (
 type roundTripEstimator struct {
 	mutex           sync.Mutex
 	mean, deviation time.Duration
-	// nearUntil is on clock.Now. One fast reply shows that a node is near, whereas mean rises with the load.
-	nearUntil map[membership.NodeID]time.Duration
+	// nearUntil has times on clock.Now, by node id. One fast reply shows that a node is near, whereas mean rises with
+	// the load. Nodes that share an element share the prediction.
+	nearUntil [nearSlotCount]atomic.Int64
 }
 
 // recordReply notes the times, on clock.Now, of a call of any kind to node.
 func (e *roundTripEstimator) recordReply(node membership.NodeID, sendTime, receiveTime time.Duration) {
-	if receiveTime-sendTime >= nearRoundTrip {
-		return
+	if receiveTime-sendTime < nearRoundTrip {
+		e.nearUntil[node%nearSlotCount].Store(int64(receiveTime + nearLifetime))
 	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.nearUntil == nil {
-		e.nearUntil = map[membership.NodeID]time.Duration{}
-	}
-	e.nearUntil[node] = receiveTime + nearLifetime
 }
 
 // isNear reports whether node has recently answered within nearRoundTrip.
 func (e *roundTripEstimator) isNear(node membership.NodeID, now time.Duration) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return now < e.nearUntil[node]
+	return int64(now) < e.nearUntil[node%nearSlotCount].Load()
 }
 
 func (e *roundTripEstimator) addSample(sample time.Duration) {

@@ -44,6 +44,11 @@ func (r *Router) GetConn(ctx context.Context, node NodeID) (*rpc.Conn, error) {
 	if node == r.localID && r.localConn != nil {
 		return r.localConn, nil
 	}
+	recent := &r.recentConns[r.getConnClass()][node%recentConnCount]
+	// A node that has left its address does not answer there, and the connection to a removed one is closed.
+	if conn := recent.Load(); conn != nil && conn.Identity().NodeID == node && !conn.IsSuspect() && !conn.IsClosed() {
+		return conn, nil
+	}
 	address, err := r.getAddress(node)
 	if err != nil {
 		return nil, err
@@ -55,7 +60,15 @@ func (r *Router) GetConn(ctx context.Context, node NodeID) (*rpc.Conn, error) {
 	if actual := conn.Identity().NodeID; actual != node {
 		return nil, newWrongNodeError(address, actual, node)
 	}
+	recent.Store(conn)
 	return conn, nil
+}
+
+func (r *Router) getConnClass() int {
+	if r.isBulk {
+		return 1
+	}
+	return 0
 }
 
 // FindConn returns the latest connection to node, which can be closed, or nil. It does not dial.
@@ -122,10 +135,7 @@ func (r *Router) inspectDialError(err error) error {
 }
 
 func (r *Router) getEndpoint(address string) *endpoint {
-	endpoints := &r.endpoints[0]
-	if r.isBulk {
-		endpoints = &r.endpoints[1]
-	}
+	endpoints := &r.endpoints[r.getConnClass()]
 	found, ok := endpoints.Load(address)
 	if !ok {
 		found, _ = endpoints.LoadOrStore(address, &endpoint{router: r, address: address})

@@ -20,6 +20,7 @@ const (
 	// MaxShardCount limits the number of data shards.
 	MaxShardCount = 1 << 10
 
+	recentConnCount      = 64
 	refreshInterval      = 500 * time.Millisecond
 	topologyPollInterval = 15 * time.Second
 )
@@ -47,10 +48,12 @@ type routerState struct {
 	removed    context.Context
 	setRemoved context.CancelFunc
 
-	topology      atomic.Pointer[Topology]
-	leaders       [MaxShardCount + 1]atomic.Uint64
-	endpoints     [2]sync.Map // for small and for bulk calls; address to *endpoint
-	announcements sync.Map    // NodeID to announcement
+	topology  atomic.Pointer[Topology]
+	leaders   [MaxShardCount + 1]atomic.Uint64
+	endpoints [2]sync.Map // for small and for bulk calls; address to *endpoint
+	// recentConns spares GetConn its search. It is indexed like endpoints, and then by node id.
+	recentConns   [2][recentConnCount]atomic.Pointer[rpc.Conn]
+	announcements sync.Map // NodeID to announcement
 	isRefreshing  atomic.Bool
 
 	mutex   sync.Mutex
