@@ -17,6 +17,8 @@ var (
 	ReleasePage = rpc.NewMethod[protocol.ReadLease, wire.Empty](752, "mount.release_page")
 	// RemoveWithPage spares the next unlink of `rm -r` its lookup.
 	RemoveWithPage = rpc.NewMethod[protocol.RemovalWithPage, protocol.FileReply](754, "mount.remove_with_page")
+	// CheckEarly overlaps the bucket request of an open or a rename with the lookup that precedes it.
+	CheckEarly = rpc.NewMethod[protocol.EarlyCheckRequest, wire.Empty](1140, "mount.check_early")
 	// ReportUsedNames may go to any gateway. It schedules the checks that heal lost events, as Lookup
 	// and ReadDirectory do.
 	ReportUsedNames = rpc.NewMethod[protocol.UsedNames, wire.Empty](753, "mount.report_used_names")

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple FileRevision FileLookupRequest FileLookupReply
+//msgp:vartuple FileRevision FileLookupRequest FileLookupReply EarlyCheckRequest
 //msgp:replace statemachine.ShardID with:uint32
 
 // FileRevision identifies immutable bytes.
@@ -36,6 +36,8 @@ type FileLookupRequest struct {
 	Holder model.LeaseEpoch
 	// Renewals is that of a LookupRequest.
 	Renewals []dirlease.Renewal
+	// CheckID is the EarlyCheckRequest.ID of a writer, or 0.
+	CheckID uint64
 }
 
 // FileLookupReply is the answer to a FileLookupRequest.
@@ -47,5 +49,18 @@ type FileLookupReply struct {
 	IsChecked bool
 }
 
+// EarlyCheckRequest starts the check of the bucket that a later request of the same system call needs.
+type EarlyCheckRequest struct {
+	Shard statemachine.ShardID
+	// ID is random, and not 0.
+	ID uint64
+	// Location.Directory is 0 if the host knows only that directory's own location, Parent.
+	Location model.Location
+	Parent   model.Location
+	// IsRename means that the request is a RenameRequest, and not the FileLookupRequest of a writer.
+	IsRename bool
+}
+
+func (r *EarlyCheckRequest) GetShard() statemachine.ShardID { return r.Shard }
 func (r *FileLookupRequest) GetShard() statemachine.ShardID { return r.Shard }
 func (r *FileLookupReply) GetClock() *model.ShardTime       { return &r.Entry.Clock }

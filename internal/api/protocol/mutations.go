@@ -252,6 +252,8 @@ type RenameRequest struct {
 	HasUnreportedReads bool
 	// IncompleteRead is only in the logs of cluster version 3.
 	IncompleteRead *ReadPosition
+	// CheckID is the EarlyCheckRequest.ID of Source, or 0.
+	CheckID uint64
 }
 
 // EarlierImport states that the host had seen the object write ImportIndex before it created Inode.

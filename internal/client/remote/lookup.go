@@ -28,6 +28,8 @@ type OpenIntent struct {
 	// NeedsBytes asks for the bytes of a small file, unless the caller has them as Cached.
 	NeedsBytes bool
 	Cached     protocol.FileRevision
+	// CheckID is the result of StartCheckBelow, or 0.
+	CheckID uint64
 }
 
 // Entry is the result of a lookup.
@@ -113,6 +115,7 @@ func (c *Client) sendFileLookup(
 		Shard: location.Directory.Home(), Location: location,
 		Lease: ticket.Version, Renewals: dirlease.ListRenewals(renewals),
 		IsWriter: intent.IsWriter, NeedsExtents: options.NeedsContent, NeedsBytes: intent.NeedsBytes,
+		CheckID: intent.CheckID,
 	}
 	if intent.IsWriter {
 		request.Prefix = c.findLeasedPrefix(location.Directory)

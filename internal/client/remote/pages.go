@@ -100,9 +100,8 @@ func (c *Client) requestPage(request protocol.PageRequest, useTime time.Duration
 	return page
 }
 
-// prefetchPage asks for the entries of location if that is probably a directory. A directory's home
-// follows from its path, unless it or an ancestor was renamed. A page costs more than a lookup and delays writers,
-// so a near gateway is asked only during a walk of a tree.
+// prefetchPage asks for the entries of location if that is probably a directory. A page costs more than a lookup and
+// delays writers, so a near gateway is asked only during a walk of a tree.
 func (c *Client) prefetchPage(location model.Location) *leasedPage {
 	if !c.pages.expectsDirectory(location.Directory) {
 		return nil
@@ -110,19 +109,33 @@ func (c *Client) prefetchPage(location model.Location) *leasedPage {
 	if c.isNear(location.Directory) && !c.pages.isScanned(location.Directory) {
 		return nil
 	}
+	shard, isKnown := c.predictHome(location)
+	if !isKnown {
+		return nil
+	}
+	request := protocol.PageRequest{Shard: shard, Location: location, Limit: firstPageLength}
+	return c.requestPage(request, prefetchUseTime)
+}
+
+// predictHome returns the shard that has the entries of a directory at location, unless it or an ancestor was renamed.
+func (c *Client) predictHome(location model.Location) (_ statemachine.ShardID, isKnown bool) {
 	names := []string{location.Name}
 	for ancestor, root := location, c.Root().Inode; ancestor.Directory != root; names = append(names, ancestor.Name) {
-		var isKnown bool
 		ancestor, _, isKnown = c.describeDirectory(ancestor.Directory)
 		if !isKnown || len(names) > keymap.MaxKeyBytes {
-			return nil
+			return 0, false
 		}
 	}
 	slices.Reverse(names)
 	prefix := keymap.DecodePrefix(append(splitPath(c.subdirectory), names...))
-	shard := model.GetPrefixShard(prefix, c.router.ShardCount())
-	request := protocol.PageRequest{Shard: shard, Location: location, Limit: firstPageLength}
-	return c.requestPage(request, prefetchUseTime)
+	return model.GetPrefixShard(prefix, c.router.ShardCount()), true
+}
+
+// fetchFirstPage returns the call for the first entries of directory, or nil.
+func (c *Client) fetchFirstPage(directory model.InodeID) *leasedPage {
+	page := c.requestPage(makePageRequest(model.Location{Directory: directory}, firstPageLength), prefetchUseTime)
+	c.pages.setPage(directory, page)
+	return page
 }
 
 // lookupInPage returns the reply that the shard would give, or nil. It leaves directories to the shard,
@@ -169,10 +182,7 @@ func (c *Client) listFromPage(directory model.InodeID, limit uint32) *protocol.R
 func (c *Client) findChangeTimeInPage(directory model.FileRef) (changeTime int64, isKnown bool) {
 	page := c.pages.getPage(directory.Inode).awaitReply(directory.Inode)
 	if page == nil && !c.isNear(directory.Inode) {
-		request := makePageRequest(model.Location{Directory: directory.Inode}, firstPageLength)
-		leased := c.requestPage(request, prefetchUseTime)
-		c.pages.setPage(directory.Inode, leased)
-		page = leased.awaitReply(directory.Inode)
+		page = c.fetchFirstPage(directory.Inode).awaitReply(directory.Inode)
 	}
 	stat, _, isLeased := c.directories.Get(directory.Location)
 	switch {

@@ -41,7 +41,8 @@ func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupReque
 		}
 		checkCtx, cancel := context.WithTimeout(ctx, writerCheckTimeout)
 		defer cancel()
-		isChecked = c.Syncer.CheckResolvedName(checkCtx, lookup.Location, request.Prefix) == nil
+		isChecked = c.awaitEarlyCheck(checkCtx, request.CheckID, lookup.Location, false) ||
+			c.Syncer.CheckResolvedName(checkCtx, lookup.Location, request.Prefix) == nil
 		entry, err = lookupName(ctx, lookup)
 	}
 	if err != nil || isPredicted && entry.Snapshot.Stat.Kind == model.KindDirectory || lookup.Content && entry.Found && !entry.HasExtents {

@@ -20,6 +20,9 @@ var (
 	callErrors = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "duplexfs_mount_call_errors_total", Help: "Calls from mounts that failed because of a fault.",
 	}, []string{"method"})
+	commandCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_mount_commands_total", Help: "Commands proposed for the mutations of mounts.",
+	})
 	conflictCount = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "duplexfs_conflict_copies_total", Help: "Conflict copies created.",
 	}, []string{"cause"})

@@ -174,6 +174,7 @@ func (c *call) proposeMutation(ctx context.Context, m *mutation) (*namespace.Res
 		// The directory must stay uncacheable until the command has applied or the term has ended.
 		proposalCtx = context.WithoutCancel(ctx)
 	}
+	commandCount.Inc()
 	response, err := c.term.leader.CallWithUrgency(proposalCtx, home, m.operation, m.command, m.isUrgent)
 	if err != nil {
 		return nil, err

@@ -25,7 +25,8 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 	}
 	command := &namespace.RenameCommand{Request: *request}
 	finishCheck := func(context.Context, bool) {}
-	if _, err := c.getDirectory(ctx, makeOrigin(c.identity), request.Source.Directory); err == nil { // The mutation reports a refusal.
+	_, err := c.getDirectory(ctx, makeOrigin(c.identity), request.Source.Directory) // The mutation reports a refusal.
+	if err == nil && !c.awaitEarlyCheck(ctx, request.CheckID, request.Source, true) {
 		command.UncheckedTime, finishCheck = c.Syncer.CheckRenameSource(ctx, request.Source)
 	}
 	var replaced model.InodeID

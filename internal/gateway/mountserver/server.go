@@ -67,10 +67,11 @@ type Config struct {
 // Server answers mounts.
 type Server struct {
 	Config
-	terms    shard.TermRegistry[term]
-	calls    callGate
-	streaks  streakTable
-	throttle *load.Throttle
+	terms       shard.TermRegistry[term]
+	calls       callGate
+	earlyChecks earlyCheckTable
+	streaks     streakTable
+	throttle    *load.Throttle
 }
 
 // call is one request at the leader of its shard.
@@ -94,6 +95,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.ListInventory, (*call).listInventory)
 	handleAtLeader(s, mountrpc.Lookup, (*call).lookupName)
 	handleAtLeader(s, mountrpc.LookupFile, (*call).lookupFile)
+	handleAtLeader(s, mountrpc.CheckEarly, (*call).checkEarly)
 	handleAtLeader(s, mountrpc.GetFile, (*call).getFile)
 	handleAtLeader(s, mountrpc.ReadDirectory, (*call).readDirectory)
 	handleAtLeader(s, mountrpc.LocateDirectory, (*call).locateDirectory)

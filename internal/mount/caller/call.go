@@ -19,6 +19,8 @@ const (
 	maxBlockPollCount = 1000
 	// callLineBytes holds a line of /proc/TID/syscall.
 	callLineBytes = 192
+	// pathPartBytes holds most paths.
+	pathPartBytes = 512
 )
 
 // Only amd64 has these calls.
@@ -166,6 +168,35 @@ func (c *Call) ResolvesPath() bool {
 		return runtime.GOARCH == "amd64"
 	}
 	return false
+}
+
+// IsRename reports whether c is a rename in any of its forms.
+func (c *Call) IsRename() bool {
+	return c.number == unix.SYS_RENAMEAT || c.number == unix.SYS_RENAMEAT2 ||
+		c.number == legacyRename && runtime.GOARCH == "amd64"
+}
+
+// ReadPath returns the first path of c, which is an open or a rename. It is only a hint, because the program can have
+// changed its memory, and is empty if that is unreadable.
+func (c *Call) ReadPath() string {
+	address, pageBytes := c.arguments[1], uint64(os.Getpagesize())
+	if c.number == legacyOpen || c.number == legacyRename {
+		address = c.arguments[0]
+	}
+	var path []byte
+	for len(path) < unix.PathMax {
+		// The next page can be unmapped.
+		part := c.readMemory(address, int(min(pageBytes-address%pageBytes, pathPartBytes)))
+		if part == nil {
+			break
+		}
+		end := bytes.IndexByte(part, 0)
+		if end >= 0 {
+			return string(append(path, part[:end]...))
+		}
+		path, address = append(path, part...), address+uint64(len(part))
+	}
+	return ""
 }
 
 // IsIoctl reports whether c is an ioctl.

@@ -84,6 +84,7 @@ func (s *server) prepareLookup(request *lookup) (options remote.LookupOptions, i
 	s.mutex.Lock()
 	state, known := s.threads.getState(request.thread), s.entries[request.location]
 	previous, isRecent := state.open, request.startTime-state.lookupTime < maxReplyDelay
+	check := state.check
 	request.isRetry = state.isRetrying()
 	if request.isRetry && state.isOpening {
 		request.isOpening, request.openFlags = true, state.openFlags
@@ -97,6 +98,7 @@ func (s *server) prepareLookup(request *lookup) (options remote.LookupOptions, i
 	if expectsFile {
 		request.readCall()
 	}
+	checkID := s.prepareEarlyCheck(*request, check, expectsFile)
 	if previous != nil && previous.isRepeatable && isRecent &&
 		previous.call == request.call && previous.location == request.location {
 		request.entry = previous.entry
@@ -106,7 +108,7 @@ func (s *server) prepareLookup(request *lookup) (options remote.LookupOptions, i
 	if flags := request.openFlags; request.leadsToOpen() && (flags&unix.O_CREAT == 0 || known != nil) {
 		options.Open = &remote.OpenIntent{
 			IsWriter: isWriting(flags), IsTruncating: flags&unix.O_TRUNC != 0,
-			NeedsBytes: flags&(unix.O_WRONLY|unix.O_TRUNC) == 0, Cached: cached,
+			NeedsBytes: flags&(unix.O_WRONLY|unix.O_TRUNC) == 0, Cached: cached, CheckID: checkID,
 		}
 	}
 	options.NeedsContent = request.isRetry // That open cannot be retried if the file loses its name.
@@ -204,6 +206,7 @@ func (s *server) replyDirectory(request *lookup, out *fuse.EntryOut) fuse.Status
 		return statusStale
 	}
 	state.foundDirectory, state.foundFile, state.open = found, 0, nil
+	state.check.recordDirectoryReply(request)
 	s.fillEntry(out, s.selectDirectoryNode(found.Location, stat), thread)
 	return fuse.OK
 }

@@ -191,7 +191,7 @@ func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName, tar
 func (s *server) renameEntry(input *fuse.RenameIn, source, target model.Location) error {
 	header := &input.InHeader
 	s.mutex.Lock()
-	moved := s.entries[source]
+	moved, checkID := s.entries[source], s.takeRenameCheck(getThread(header), source)
 	defer s.beginEntryChange(moved, getThread(header))()
 	defer s.beginEntryChange(s.entries[target], getThread(header))()
 	defer s.prepareImpliedSave(header, moved)()
@@ -199,7 +199,7 @@ func (s *server) renameEntry(input *fuse.RenameIn, source, target model.Location
 	request := &protocol.RenameRequest{
 		Source: source, RequiredSourceOwner: s.getRequiredOwner(header, input.NodeId, source),
 		Target: target, RequiredTargetOwner: s.getRequiredOwner(header, input.Newdir, target),
-		NoReplace: input.Flags != 0,
+		NoReplace: input.Flags != 0, CheckID: checkID,
 	}
 	changeTime, err := s.session.RenameEntry(newCaller(header, 0), request)
 	if err != nil {

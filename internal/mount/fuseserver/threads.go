@@ -37,6 +37,8 @@ type threadState struct {
 	lookupTime time.Duration
 	// open is that lookup, if an OPEN follows it.
 	open *lookup
+
+	check earlyCheck
 }
 
 // threadTable holds the states of the most recent callers. It is guarded by server.mutex.

@@ -1,0 +1,94 @@
+package fuseserver
+
+import (
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/caller"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// For a distant gateway, the check of the bucket that an open for writing or a rename needs begins with the last lookup
+// before it. Every such call looks its file up, and that lookup replaces or drops the check of any earlier call.
+
+// earlyCheck is a check that a thread's call has started. The zero value is none.
+type earlyCheck struct {
+	id   uint64
+	call caller.Call
+	// location.Directory is 0 from the lookup of the directory to that of the file.
+	location model.Location
+	// startTime is that of the lookup. expiry limits the time until that of the file, because the kernel can end the
+	// call in between without a request. Both are on clock.Now.
+	startTime, expiry time.Duration
+}
+
+// prepareEarlyCheck returns the id of the check that an earlier lookup has started for the name of request, or 0.
+// check is that of its thread.
+func (s *server) prepareEarlyCheck(request lookup, check earlyCheck, expectsFile bool) (id uint64) {
+	isDistant := s.remote.IsDistant(request.location.Directory)
+	if !isDistant && check.id == 0 {
+		return 0
+	}
+	if !expectsFile {
+		if _, remaining := s.remote.GetLeasedDirectory(request.location); remaining > 0 {
+			return 0
+		}
+		request.readCall()
+	}
+	isSameCall := check.id != 0 && check.call == request.call
+	isPredicted := check.location == model.Location{Name: request.location.Name} && request.startTime < check.expiry
+	switch {
+	case isSameCall && isPredicted:
+		check.location, id = request.location, check.id
+	case isSameCall && request.call.IsRename() && check.location.Directory != 0 && check.location != request.location:
+		// This name belongs to the target.
+	case isDistant:
+		check = s.startEarlyCheck(&request, expectsFile)
+	default:
+		check = earlyCheck{}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.threads.getState(request.thread).check = check
+	return id
+}
+
+func (s *server) startEarlyCheck(request *lookup, expectsFile bool) earlyCheck {
+	check := earlyCheck{call: request.call, location: request.location, startTime: request.startTime}
+	isRename := request.call.IsRename()
+	isWriter := request.leadsToOpen() && isWriting(request.openFlags) && request.openFlags&unix.O_CREAT == 0
+	switch {
+	case expectsFile && isRename:
+		check.id = s.remote.StartRenameCheck(request.location)
+	case !expectsFile && (isRename || isWriter):
+		names := strings.Split(request.call.ReadPath(), "/")
+		if last := len(names) - 1; last > 0 && names[last-1] == request.location.Name {
+			check.location = model.Location{Name: names[last]}
+			check.id = s.remote.StartCheckBelow(request.location, names[last], isRename)
+		}
+	}
+	if check.id == 0 {
+		return earlyCheck{}
+	}
+	return check
+}
+
+// recordDirectoryReply precedes a reply to request that has found a directory.
+func (c *earlyCheck) recordDirectoryReply(request *lookup) {
+	if c.startTime == request.startTime {
+		c.expiry = clock.Now() + typicalReplyDelay
+	}
+}
+
+// takeRenameCheck returns the CheckID of the rename of source by thread. It requires s.mutex.
+func (s *server) takeRenameCheck(thread caller.Thread, source model.Location) (id uint64) {
+	state := s.threads.getState(thread)
+	if state.check.location == source {
+		id = state.check.id
+	}
+	state.check = earlyCheck{}
+	return id
+}

@@ -1,0 +1,179 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/api/dirlease"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+)
+
+// leaseIdleTime exceeds the last periodic round of an idle host and the lease that it has renewed.
+const leaseIdleTime = 2*dirlease.RoundInterval + dirlease.Duration
+
+func startDistantGateways(t *testing.T) *fixture {
+	f := startPrivateCluster(t, devcluster.Config{
+		Gateways: 3, Stores: 1, Hosts: 2, RoundTrip: 4 * time.Millisecond, GatewayArgs: longLease,
+	})
+	f.waitForMeasuredFeed()
+	return f
+}
+
+// requestCounts has the gateways' counters of calls by method, and "commands" and "HeadObject".
+type requestCounts map[string]int
+
+func (f *fixture) readRequestCounts() requestCounts {
+	counts := requestCounts{}
+	for _, requests := range f.getStoreStatistics().Requests {
+		counts["HeadObject"] += int(requests["HeadObject"])
+	}
+	for _, gateway := range f.cluster.Gateways {
+		response, err := http.Get("http://" + gateway.DebugAddress + "/metrics")
+		require.NoError(f.t, err)
+		metrics, err := io.ReadAll(response.Body)
+		require.NoError(f.t, errors.Join(err, response.Body.Close()))
+		for line := range strings.Lines(string(metrics)) {
+			name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+			count, _ := strconv.Atoi(value)
+			if method, isCall := strings.CutPrefix(name, `duplexfs_rpc_requests_total{method="`); isCall {
+				counts[strings.TrimSuffix(method, `"}`)] += count
+			} else if name == "duplexfs_mount_commands_total" {
+				counts["commands"] += count
+			}
+		}
+	}
+	return counts
+}
+
+// countRequests returns the requests that were served during run.
+func (f *fixture) countRequests(run func() error) requestCounts {
+	before := f.readRequestCounts()
+	require.NoError(f.t, run())
+	counts := f.readRequestCounts()
+	for name := range counts {
+		if counts[name] -= before[name]; counts[name] == 0 {
+			delete(counts, name)
+		}
+	}
+	return counts
+}
+
+// countRoundTrips counts the requests that wait for each other. A page can overlap a lookup, and an early check
+// overlaps one together with its request to the bucket. All renewals of an idle host add one round trip.
+func (c requestCounts) countRoundTrips() int {
+	count := max(c["mount.lookup"], c["mount.lease_page"]) + max(0, c["HeadObject"]-c["mount.check_early"])
+	for _, name := range []string{
+		"mount.lookup_file", "mount.get_file", "mount.read_directory", "mount.read_extent", "mount.create", "mount.save",
+		"mount.set_lock", "mount.rename", "mount.remove", "mount.remove_with_page", "commands",
+		"resolver.resolve_name", "shard.execute",
+	} {
+		count += c[name]
+	}
+	return count
+}
+
+func saveAndKeepOpen(host *process, path string, flags int, isLocked bool) error {
+	file := host.openFile(path, flags)
+	if isLocked {
+		require.NoError(host.t, file.Lock(fileagent.Lock{Kind: fileagent.Flock}))
+		_, err := file.ReadToEnd(0)
+		require.NoError(host.t, err)
+	}
+	return errors.Join(file.WriteAll([]byte("new")), file.Sync())
+}
+
+// The host has used the directories above each claim, but not the claim. Background work and a page that expires on a
+// busy machine only add requests, so one sample within the target proves it.
+func TestActionsMeetTheirRoundTripTargets(t *testing.T) {
+	f := startDistantGateways(t)
+	maker, host := f.hosts[0], f.hosts[1]
+	getStat := func(claim string) error {
+		_, err := host.Stat(claim + "/scan")
+		return err
+	}
+	rename := func(claim string) error { return host.Rename(claim+"/scan", claim+"/old") }
+	create := func(claim string) error {
+		return saveAndKeepOpen(host, claim+"/new", os.O_WRONLY|os.O_CREATE|os.O_EXCL, false)
+	}
+	f.importObject("north/2027/first/scan", "old")
+	claimCount := 0
+	for _, action := range []struct {
+		name     string
+		target   int
+		idleTime time.Duration
+		run      func(claim string) error
+	}{
+		{"stat", 1, 0, getStat},
+		{"stat on an idle host", 1, leaseIdleTime, getStat},
+		{"list", 1, 0, func(claim string) error {
+			_, err := host.tryScript("exec ls -U " + claim)
+			return err
+		}},
+		{"read", 2, 0, func(claim string) error {
+			_, err := host.ReadFile(claim + "/scan")
+			return err
+		}},
+		{"rename", 3, 0, rename},
+		{"rename on an idle host", 3, leaseIdleTime, rename},
+		{"unlink", 3, 0, func(claim string) error { return host.Unlink(claim + "/scan") }},
+		{"create", 5, 0, create},
+		{"locked edit", 6, 0, func(claim string) error { return saveAndKeepOpen(host, claim+"/scan", os.O_RDWR, true) }},
+		{"replace", 8, 0, func(claim string) error {
+			return errors.Join(create(claim), host.Rename(claim+"/new", claim+"/scan"))
+		}},
+	} {
+		f.waitUntil(func() error {
+			claimCount++
+			claim := fmt.Sprint("north/2027/", claimCount)
+			f.importObject(claim+"/scan", "old")
+			_, err := maker.ReadDirectory(claim)
+			require.NoError(t, errors.Join(err, getStat("north/2027/first")))
+			time.Sleep(action.idleTime)
+			counts := f.countRequests(func() error { return action.run(claim) })
+			t.Log(action.name, counts)
+			if count := counts.countRoundTrips(); count > action.target {
+				return fmt.Errorf("%s took %d round trips, expected %d: %v", action.name, count, action.target, counts)
+			}
+			return nil
+		})
+	}
+}
+
+func TestEarlyChecksSeeObjectWritesThatPrecedeTheirCalls(t *testing.T) {
+	f := startDistantGateways(t)
+	host := f.hosts[1]
+	for _, claim := range []string{"first", "unused", "used", "edited"} {
+		f.importObject("claims/"+claim+"/scan", "old")
+	}
+	f.runTool("sync", f.directory)
+	host.requireContent("claims/used/scan", "old")
+	host.requireContent("claims/first/scan", "old")
+	// This rename fails in the kernel after its lookups, and its check must not serve the next one.
+	host.runScript("mkdir claims/used/directory")
+	require.ErrorIs(t, host.Rename("claims/used/scan", "claims/used/directory"), syscall.EISDIR)
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	f.deleteObject("claims/used/scan")
+	f.deleteObject("claims/unused/scan")
+	f.putObject("claims/edited/scan", "new")
+	counts := f.countRequests(func() error {
+		for _, claim := range []string{"used", "unused"} {
+			require.ErrorIs(t, host.Rename("claims/"+claim+"/scan", "claims/"+claim+"/renamed"), syscall.ENOENT, claim)
+		}
+		content, err := host.openFile("claims/edited/scan", os.O_RDWR).ReadToEnd(0)
+		require.Equal(t, "new", string(content))
+		return err
+	})
+	require.Positive(t, counts["mount.check_early"])
+}
