@@ -50,6 +50,8 @@ type invariantChecker struct {
 	lastReads   map[*[]*writtenCell]string
 	// changers holds the open behind each write and truncation.
 	changers []*openFile
+	// lockedFiles have had a POSIX lock, which the close of any descriptor ends.
+	lockedFiles []*[]*writtenCell
 }
 
 var errnoPattern = regexp.MustCompile(`^E(NOENT|EXIST|AGAIN|IO|STALE|INVAL|ACCES|NODEV|NOLCK)$|^no result|Error`)
@@ -87,7 +89,8 @@ func (c *invariantChecker) mayLoseEdit(o operation) bool {
 		return c.hasConflict(c.files[o.Path])
 	case "close":
 		opened := c.descriptors[o.Descriptor]
-		return c.hasConflict(opened.cells) || opened.mayAdvance && slices.ContainsFunc(c.changers, c.mayConflict)
+		mayEndLock := opened.mayAdvance || slices.Contains(c.lockedFiles, opened.cells)
+		return c.hasConflict(opened.cells) || mayEndLock && slices.ContainsFunc(c.changers, c.mayConflict)
 	case "flock", "setlk", "ofd-setlk":
 		return o.Mode != exclusive && slices.ContainsFunc(c.changers, c.mayConflict)
 	}
@@ -160,6 +163,9 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 	case "flock", "setlk", "ofd-setlk":
 		if o.Mode == unlocked {
 			break
+		}
+		if o.Call == "setlk" {
+			c.lockedFiles = append(c.lockedFiles, opened.cells)
 		}
 		for _, other := range c.descriptors {
 			other.mayAdvance = true

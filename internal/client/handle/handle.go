@@ -240,9 +240,7 @@ func (h *Handle) beginChange(isAppend bool, modifyTime int64) bool {
 		return false
 	}
 	h.leavePreview(isAppend)
-	if h.unread.isSuperseded || h.unread.strictness == anyChange && !isAppend {
-		h.loseRace()
-	}
+	h.LoseCertainRace(isAppend)
 	h.unread.isChanged = len(h.unread.ranges) > 0
 	h.modifyTime, h.isTimeExplicit, h.isOvertaken, h.isStaged = modifyTime, false, false, false
 	return true

@@ -289,6 +289,13 @@ func (h *Handle) RecordRace() {
 	}
 }
 
+// LoseCertainRace precedes a change, and loses the race that any change would. Write and Resize call it themselves.
+func (h *Handle) LoseCertainRace(isAppend bool) {
+	if h.unread.isSuperseded || h.unread.strictness == anyChange && !isAppend {
+		h.loseRace()
+	}
+}
+
 // settleUnreadBytes precedes a save.
 func (h *Handle) settleUnreadBytes() {
 	isSaved := func(unread model.Range[bool]) bool { return len(h.base.Extents.Clip(unread.Start, unread.End)) > 0 }

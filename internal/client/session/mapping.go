@@ -132,6 +132,7 @@ func (h *openHandle) applyStores(stores *writeBack, changed []run) error {
 		for _, stored := range changed {
 			h.checkUnreadBytes(stores.offset+uint64(stored.start), stores.offset+uint64(stored.end))
 		}
+		h.LoseCertainRace(false) // The unchanged bytes of the pages must come from the content that results.
 		written, content := h.listWrittenRuns(changed, stores), stores.pages
 		if !slices.Equal(written, changed) && h.copyContent(stores.previous, stores.offset) == nil {
 			content = stores.previous

@@ -255,3 +255,9 @@ truncation of a removed file at the exit of a descendant reaches its ancestor:
 end of a lock saves a truncation before the writes that it has removed:
   t0 open 2 a CREAT|WRONLY; t0 write 2 VFFuvv 0; t0 close 2; t0 open 3 a RDWR; t0 open 4 a WRONLY;
   t0 ofd-setlk 3 shared 3 2; t0 write 4 j 4; t0 ftruncate 3 1; t0 close 3; t0 close 4
+unrestricted store after truncated writes mixes no pages with large cells:
+  t0 open 2 a CREAT|RDWR; t0 write 2 CC 0; t0 open 3 a TRUNC|WRONLY; t0 write 3 JJJJJJJJ 0; t0 close 3;
+  t0 store 2 O 1; t0 read 2
+unrestricted close of a later descriptor reports the save of its unlock:
+  t0 open 2 a CREAT|RDWR; t0 setlk 2 exclusive 0 0; t0 open 3 b CREAT|WRONLY; t0 write 3 VV 4;
+  t1 open 4 b TRUNC|WRONLY; t1 write 4 tttttttt 0; t1 close 4; t0 reopen 2 5; t0 close 5
