@@ -91,3 +91,12 @@ finally:
     is_finished[0] = 1
 join_processes([renamer])`)
 }
+
+func TestMkdirBelowAMovedDirectoryCanRepeatItsName(t *testing.T) {
+	useSharedCluster(t).runPython(movedDirectoryPrelude + `
+name = move_directory()
+os.mkdir(f"{local}done/{name}/{name}")
+name = move_directory()
+os.symlink(f"done/{name}", local + "link")
+os.mkdir(f"{local}link/{name}")`)
+}

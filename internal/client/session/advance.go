@@ -109,6 +109,7 @@ func (h *openHandle) use(ctx context.Context, caller Caller) error {
 func (h *openHandle) recordLockedUse(caller Caller) {
 	if held := h.session.findNewestGrant(caller.Task); held != nil {
 		h.lockedTask, h.lockedUseSequence = caller.Task, held.sequence
+		h.reading.lastLockFile = held.holder.inode.Ref.Inode
 	}
 }
 

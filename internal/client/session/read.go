@@ -23,6 +23,8 @@ type readState struct {
 	// pageUser has last begun to use the handle by ReadPages, under a lock on pageLockFile.
 	pageUser     Caller
 	pageLockFile model.InodeID
+	// lastLockFile has the lock under which a task has last used the handle in any way.
+	lastLockFile model.InodeID
 	// pageRead is the last ReadPages of a writable handle, or nil. It counts as a read unless hasHadStores is set.
 	pageRead     *observedRead
 	hasHadStores bool
@@ -64,6 +66,20 @@ func (f *File) ReadPages(caller Caller, buffer []byte, offset uint64) (int, erro
 	}
 	byteCount, err := h.read(ctx, caller, buffer, offset, readForCache)
 	return byteCount, s.finishCall(caller, err)
+}
+
+// FindReturningLocker returns another task than that of caller which has used f under a lock on some file, has locked
+// that file again, and has not used f since. It does no I/O.
+func (f *File) FindReturningLocker(caller Caller) (locker Caller, isFound bool) {
+	s, h := f.session, f.handle
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	newest := s.findNewestGrant(h.lockedTask)
+	if newest == nil || h.lockedTask == caller.Task || newest.sequence <= h.lockSequence ||
+		newest.holder.inode.Ref.Inode != h.reading.lastLockFile {
+		return Caller{}, false
+	}
+	return Caller{Actor: newest.holder.locker, Task: h.lockedTask, User: caller.User}, true
 }
 
 // usePages is use for a read that fills a cache, which then serves every task without a call. So it also counts as a

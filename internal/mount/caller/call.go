@@ -25,13 +25,16 @@ const (
 
 // Only amd64 has these calls.
 const (
-	legacyOpen   = 2
-	legacyStat   = 4
-	legacyLstat  = 6
-	legacyAccess = 21
-	legacyRename = 82
-	legacyMkdir  = 83
-	legacyUnlink = 87
+	legacyOpen    = 2
+	legacyStat    = 4
+	legacyLstat   = 6
+	legacyAccess  = 21
+	legacyRename  = 82
+	legacyMkdir   = 83
+	legacyLink    = 86
+	legacyUnlink  = 87
+	legacySymlink = 88
+	legacyMknod   = 133
 )
 
 // mayTrace is false if Yama would refuse, and log, each inspection by a mount that is not root.
@@ -179,10 +182,31 @@ func (c *Call) IsRename() bool {
 // ReadPath returns the first path of c, which is an open or a rename. It is only a hint, because the program can have
 // changed its memory, and is empty if that is unreadable.
 func (c *Call) ReadPath() string {
-	address, pageBytes := c.arguments[1], uint64(os.Getpagesize())
 	if c.number == legacyOpen || c.number == legacyRename {
-		address = c.arguments[0]
+		return c.readString(c.arguments[0])
 	}
+	return c.readString(c.arguments[1])
+}
+
+// ReadCreatedPath returns the new name if c is a mkdir, mknod, symlink or link in any of its forms, and otherwise "".
+func (c *Call) ReadCreatedPath() string {
+	isLegacy := runtime.GOARCH == "amd64"
+	switch {
+	case isLegacy && (c.number == legacyMkdir || c.number == legacyMknod):
+		return c.readString(c.arguments[0])
+	case isLegacy && (c.number == legacyLink || c.number == legacySymlink),
+		c.number == unix.SYS_MKDIRAT, c.number == unix.SYS_MKNODAT:
+		return c.readString(c.arguments[1])
+	case c.number == unix.SYS_SYMLINKAT:
+		return c.readString(c.arguments[2])
+	case c.number == unix.SYS_LINKAT:
+		return c.readString(c.arguments[3])
+	}
+	return ""
+}
+
+func (c *Call) readString(address uint64) string {
+	pageBytes := uint64(os.Getpagesize())
 	var path []byte
 	for len(path) < unix.PathMax {
 		// The next page can be unmapped.

@@ -25,6 +25,8 @@ type lookup struct {
 	startTime time.Duration
 	isRetry   bool
 	call      caller.Call
+	// knownDirectory is the directory that the kernel had at location when the request began, or zero.
+	knownDirectory model.FileRef
 	// openFlags is valid if isOpening.
 	isOpening bool
 	openFlags uint32
@@ -91,6 +93,9 @@ func (s *server) prepareLookup(request *lookup) (options remote.LookupOptions, i
 	}
 	expectsFile := known != nil && !known.isDirectory() ||
 		known == nil && !s.remote.ExpectsDirectory(request.location.Directory)
+	if known != nil && known.isDirectory() && !known.isDetached {
+		request.knownDirectory = known.getRef()
+	}
 	if known != nil && known.pages.isCached && !request.isRetry {
 		cached = protocol.FileRevision{Inode: known.stat.Inode, Revision: known.stat.Revision}
 	}
@@ -192,8 +197,13 @@ func (s *server) replyFile(request *lookup, out *fuse.EntryOut) {
 func (s *server) replyDirectory(request *lookup, out *fuse.EntryOut) fuse.Status {
 	stat, thread := &request.entry.Stat, request.thread
 	found := model.FileRef{Location: request.location, Inode: stat.Inode}
-	s.followReplacedDirectory(found)
-	s.pruneMovedDirectory(found)
+	if found != request.knownDirectory {
+		if s.isCreateAtMovedDirectory(found, thread) {
+			return fuse.Status(syscall.EEXIST)
+		}
+		s.followReplacedDirectory(found)
+		s.pruneMovedDirectory(found)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.getNodeID(stat.Inode) == fuse.FUSE_ROOT_ID {

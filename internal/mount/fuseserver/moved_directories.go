@@ -2,10 +2,12 @@ package fuseserver
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/mount/caller"
 )
 
 // pruneMovedDirectory precedes the reply to a lookup that has found a directory. If the kernel has it under another
@@ -32,6 +34,24 @@ func (s *server) pruneMovedDirectory(found model.FileRef) {
 	if hasEntry() {
 		s.device.ExpectMove(moved.id, s.getNodeID(found.Location.Directory), func() { s.walkTo(found.Location) })
 	}
+}
+
+// isCreateAtMovedDirectory reports whether the lookup that has found a directory under a new parent is that of the name
+// that thread wants to create. The kernel would not repeat that call if it could not move its entry, so the lookup
+// itself must fail with EEXIST.
+func (s *server) isCreateAtMovedDirectory(found model.FileRef, thread caller.Thread) bool {
+	moved, isKnown := s.findNode(s.getNodeID(found.Inode))
+	if !isKnown || moved.ref.Location.Directory == found.Location.Directory {
+		return false
+	}
+	call, parent := thread.ReadCall(), s.viewNode(s.getNodeID(found.Location.Directory))
+	names := strings.FieldsFunc(call.ReadCreatedPath(), func(character rune) bool { return character == '/' })
+	lastIndex := len(names) - 1
+	if lastIndex < 0 || slices.Index(names, found.Location.Name) != lastIndex {
+		return false
+	}
+	// A symlink among the earlier names can lead through a directory of the same name.
+	return lastIndex == 0 || names[lastIndex-1] == parent.ref.Location.Name || parent.id == fuse.FUSE_ROOT_ID
 }
 
 // walkTo moves the kernel's entry of the directory at location. A directory outside the mount keeps its entry.

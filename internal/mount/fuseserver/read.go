@@ -5,6 +5,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -44,6 +46,7 @@ func (s *server) readPages(input *fuse.ReadIn, opened *description, buffer []byt
 	file, copies := s.recordPages(opened)
 	if opened.isWritable() {
 		opened.writers.watchProcess(reader.Actor, true)
+		reader = selectPageUser(opened, reader)
 	}
 	replacementCount := file.GetStatus().Advances.Replacements
 	byteCount, err := file.ReadPages(reader, buffer, input.Offset)
@@ -59,4 +62,17 @@ func (s *server) readPages(input *fuse.ReadIn, opened *description, buffer []byt
 		s.limitPageCopies()
 	}
 	return byteCount, err
+}
+
+// selectPageUser returns for whom reader fills pages through the writable description opened. Without direct I/O even
+// a read call does, and a lock holder's mapping would then show those pages without a request.
+func selectPageUser(opened *description, reader session.Caller) session.Caller {
+	if opened.isDirect {
+		return reader
+	}
+	locker, isFound := opened.file.FindReturningLocker(reader)
+	if isFound && caller.Thread(locker.Actor).MayHaveMapping(opened.node.number) {
+		return locker
+	}
+	return reader
 }
