@@ -134,10 +134,20 @@ func (c *Client) ScanHistory(ctx context.Context, key string, visit func(*Versio
 	}))
 }
 
+type historyLengthKey struct{}
+
+// WithHistoryLength returns a context in which the first request of ScanHistory asks for length versions.
+func WithHistoryLength(ctx context.Context, length int) context.Context {
+	return context.WithValue(ctx, historyLengthKey{}, length)
+}
+
 // scanHistoryUnder is ScanHistory for a key that is the first in the listing of prefix.
 func (c *Client) scanHistoryUnder(ctx context.Context, prefix, key string, visit func(*Version) bool) error {
 	// The first page is small because it also holds the keys that have key as a prefix.
 	query := VersionsRequest{Prefix: prefix, Limit: 16}
+	if length, isKnown := ctx.Value(historyLengthKey{}).(int); isKnown {
+		query.Limit = min(length, maxPageLength)
+	}
 	var unvisited []Version
 	for isLatestPending := !c.hasOrderedListings(); ; {
 		page, err := c.listVersions(ctx, query, query.KeyMarker != "" || query.VersionMarker != "")

@@ -4,10 +4,12 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"hash"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,25 +33,51 @@ type signer struct {
 // signingContext holds the values that are equal for all requests of one second.
 type signingContext struct {
 	unixTime  int64
-	secretKey string
 	timestamp string
+	*signingKey
+}
+
+// signingKey holds those of one day.
+type signingKey struct {
+	secretKey string
 	scope     string
-	key       []byte
+	// macs holds HMACs with the key, since one costs more to set up than to use.
+	macs sync.Pool
 }
 
 func (s *signer) getContext(secretKey string, now time.Time) *signingContext {
-	if cached := s.cached.Load(); cached != nil && cached.unixTime == now.Unix() && cached.secretKey == secretKey {
+	cached := s.cached.Load()
+	hasSecretKey := cached != nil && cached.secretKey == secretKey
+	if hasSecretKey && cached.unixTime == now.Unix() {
 		return cached
 	}
-	timestamp := now.UTC().Format("20060102T150405Z")
-	scope := []string{timestamp[:8], s.region, s.service, "aws4_request"}
+	context := &signingContext{unixTime: now.Unix(), timestamp: now.UTC().Format("20060102T150405Z")}
+	date := context.timestamp[:8]
+	if hasSecretKey && strings.HasPrefix(cached.timestamp, date) {
+		context.signingKey = cached.signingKey
+	} else {
+		context.signingKey = s.deriveKey(secretKey, date)
+	}
+	s.cached.Store(context)
+	return context
+}
+
+func (s *signer) deriveKey(secretKey, date string) *signingKey {
+	scope := []string{date, s.region, s.service, "aws4_request"}
 	key := []byte("AWS4" + secretKey)
 	for _, part := range scope {
 		key = computeHMAC(key, []byte(part))
 	}
-	context := &signingContext{now.Unix(), secretKey, timestamp, strings.Join(scope, "/"), key}
-	s.cached.Store(context)
-	return context
+	newMAC := func() any { return hmac.New(sha256.New, key) }
+	return &signingKey{secretKey: secretKey, scope: strings.Join(scope, "/"), macs: sync.Pool{New: newMAC}}
+}
+
+func (k *signingKey) sign(data []byte) []byte {
+	mac := k.macs.Get().(hash.Hash)
+	defer k.macs.Put(mac)
+	mac.Reset()
+	mac.Write(data)
+	return mac.Sum(nil)
 }
 
 // appendHead appends the request line and the headers to the empty buffer. A request that creates a
@@ -99,7 +127,7 @@ func (s *signer) appendHead(buffer []byte, request *request, credentials aws.Cre
 	buffer = appendStrings(buffer, "\n", signedHeaders, "\n", payloadHash)
 	canonicalHash := sha256.Sum256(buffer)
 	buffer = appendStrings(buffer[:0], signingAlgorithm, "\n", context.timestamp, "\n", context.scope, "\n")
-	signature := computeHMAC(context.key, hex.AppendEncode(buffer, canonicalHash[:]))
+	signature := context.sign(hex.AppendEncode(buffer, canonicalHash[:]))
 
 	buffer = appendEscaped(appendStrings(buffer[:0], method, " "), request.path, true)
 	if len(query) > 0 {

@@ -63,25 +63,59 @@ func (t *term) importDeferredEvents(events []awaitedHints) {
 		}
 	}
 	t.scheduler.queueHints(repeated, false)
-	for batch := range slices.Chunk(single, newKeyBatchLength) {
+	var batches []newKeyBatch
+	for events := range slices.Chunk(single, newKeyBatchLength) {
+		batches = append(batches, t.selectNewKeys(ctx, events))
+	}
+	for _, batch := range batches {
 		t.importNewKeys(ctx, batch)
 	}
 }
 
-// importNewKeys leaves each other key of events to the scheduler, as it does all of them after a failure.
-func (t *term) importNewKeys(ctx context.Context, events []awaitedHints) {
+// newKeyBatch has the keys that were selected among events, or nil.
+type newKeyBatch struct {
+	events []awaitedHints
+	keys   *engine.NewKeys
+}
+
+// selectNewKeys starts the import of each other key of events, which takes longer. After a failure that is all of them.
+func (t *term) selectNewKeys(ctx context.Context, events []awaitedHints) newKeyBatch {
 	keys := make([]engine.KeyHints, len(events))
 	for index := range events {
 		keys[index] = events[index].KeyHints
 	}
 	newKeys, err := t.engine.SelectNewKeys(ctx, t.leader.Shard, keys)
-	if err == nil {
-		err = t.engine.ImportNewKeys(ctx, t.leader.Shard, newKeys)
+	if err != nil {
+		t.scheduler.queueHints(events, false)
+		return newKeyBatch{}
 	}
-	if err == nil {
-		for _, index := range newKeys.Indexes {
-			events[index].Hints = engine.Hints{}
+	var others []awaitedHints
+	for index, selected := 0, newKeys.Indexes; index < len(events); index++ {
+		if len(selected) > 0 && selected[0] == index {
+			selected = selected[1:]
+		} else {
+			others = append(others, events[index])
 		}
+	}
+	t.scheduler.queueHints(others, false)
+	return newKeyBatch{events, newKeys}
+}
+
+// importNewKeys leaves the keys that have ceased to be new to the scheduler, as it does all of them after a failure.
+func (t *term) importNewKeys(ctx context.Context, batch newKeyBatch) {
+	if batch.keys == nil {
+		return
+	}
+	selected := slices.Clone(batch.keys.Indexes)
+	err := t.engine.ImportNewKeys(ctx, t.leader.Shard, batch.keys)
+	if err == nil {
+		for _, index := range batch.keys.Indexes {
+			batch.events[index].Hints = engine.Hints{}
+		}
+	}
+	events := make([]awaitedHints, len(selected))
+	for position, index := range selected {
+		events[position] = batch.events[index]
 	}
 	t.scheduler.queueHints(events, false)
 }

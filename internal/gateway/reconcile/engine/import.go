@@ -59,6 +59,10 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 			return err
 		}
 		state.listedHistory = hints.History
+		ctx := ctx
+		if len(hints.Created) > 0 { // Later writes can have followed the announced ones, and the base is below them.
+			ctx = bucket.WithHistoryLength(ctx, 2*len(hints.Created)+3)
+		}
 		isNew := state.Record.Sequence == 0
 		mayBeDeleted := len(hints.Markers) > 0 || hints.HasOtherEvent
 		// A new record has a History only after a recovery. It needs the audit, whether or not its directory is in use.

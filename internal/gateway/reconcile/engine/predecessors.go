@@ -20,7 +20,7 @@ import (
 const (
 	// maxPredecessorCount bounds the HEAD requests for the first stat of one key, which has a timeout.
 	maxPredecessorCount    = 4096
-	predecessorConcurrency = 32
+	predecessorConcurrency = 64
 )
 
 // isFirstVersion reports whether page proves that its version at index replaced no object.
@@ -56,35 +56,36 @@ func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespac
 		return nil
 	}
 	predecessors, err := e.listPredecessors(ctx, object, "", nil, maxPredecessorCount)
-	if err != nil {
+	if err != nil || len(predecessors.versions) == 0 {
 		return err
 	}
-	return e.inheritFromVersions(ctx, metadata, object, predecessors.versions, maxPredecessorCount)
-}
-
-// inheritFromVersions is inheritFromPredecessors for versions, which are the newest predecessors of object, and for maxCount.
-func (e *Engine) inheritFromVersions(ctx context.Context, metadata *namespace.Metadata, object *model.ObjectRef, versions []model.VersionID, maxCount int) error {
-	if len(versions) == 0 {
-		return nil
-	}
-	missing := metadata.Missing & protocol.SetPermissions
 	newest, err := e.headListedObject(ctx, object.Key, object.Version)
 	if err != nil {
 		return err
 	}
+	return e.inheritFromVersions(ctx, metadata, object.Key, newest, predecessors.versions, maxPredecessorCount)
+}
+
+// inheritFromVersions is inheritFromPredecessors for maxCount and for versions, which are the newest predecessors of
+// newest at key. newest is nil if it no longer exists.
+func (e *Engine) inheritFromVersions(
+	ctx context.Context, metadata *namespace.Metadata, key string, newest *bucket.Object, versions []model.VersionID,
+	maxCount int,
+) error {
+	missing := metadata.Missing & protocol.SetPermissions
 	var boundary HistoryBoundary
 	boundary.AddVersion(newest)
-	// Each batch is about twice as long as the last, so a recent version with permissions costs few requests.
+	// Each batch is about four times as long as the last, so a recent version with permissions costs few requests.
 	for start, end := 0, 0; end < len(versions); start = end {
 		if start == maxCount {
-			slog.Warn("object has too many versions without permissions, so its mode is restricted", "key", object.Key, "version_count", start)
+			slog.Warn("object has too many versions without permissions, so its mode is restricted", "key", key, "version_count", start)
 			supplyPermissions(metadata, missing, &model.Attributes{})
 			break
 		}
-		end = min(2*start+1, start+predecessorConcurrency, len(versions), maxCount)
+		end = min(4*start+1, start+predecessorConcurrency, len(versions), maxCount)
 		predecessors := make([]*bucket.Object, end-start)
 		if err := e.runConcurrently(ctx, len(predecessors), predecessorConcurrency, func(ctx context.Context, index int) (err error) {
-			predecessors[index], err = e.headListedObject(ctx, object.Key, versions[start+index])
+			predecessors[index], err = e.headListedObject(ctx, key, versions[start+index])
 			return err
 		}); err != nil {
 			return err
@@ -116,7 +117,8 @@ func (e *Engine) inheritUnreadPermissions(ctx context.Context, metadata *namespa
 	}
 	hasOwnMode := metadata.Missing&^ownHistory.Missing&protocol.SetMode != 0
 	replaced, err := e.headListedObject(ctx, former.Key, former.Version)
-	if err == nil && e.copyPermissions(metadata, metadata.Missing&protocol.SetPermissions, []*bucket.Object{replaced}) != 0 {
+	missing := metadata.Missing & protocol.SetPermissions
+	if err == nil && e.copyPermissions(metadata, missing, []*bucket.Object{replaced}) != 0 {
 		err = e.inheritFromPredecessors(ctx, metadata, former)
 	}
 	if hasOwnMode {

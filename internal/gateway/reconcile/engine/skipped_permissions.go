@@ -65,7 +65,8 @@ func (e *Engine) addSkippedPermissions(ctx context.Context, request *keytable.Im
 		predecessors.versions = predecessors.versions[:min(len(predecessors.versions), maxPredecessorCount)]
 	}
 	metadata := &namespace.Metadata{Kind: request.Kind, Attributes: request.Attributes, Missing: request.Missing}
-	if err := e.inheritFromVersions(ctx, metadata, &object.ObjectRef, predecessors.versions, maxCount); err != nil {
+	err = e.inheritFromVersions(ctx, metadata, object.Key, object, predecessors.versions, maxCount)
+	if err != nil {
 		return err
 	}
 	if supplied := request.Missing &^ metadata.Missing; supplied != 0 {
