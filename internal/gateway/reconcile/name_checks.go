@@ -64,7 +64,7 @@ func (s *Service) recordCheck(location model.Location, check func() error) error
 func (s *Service) checkUsedNames(ctx context.Context) {
 	pool := workqueue.NewPool(checkConcurrency, checkConcurrency, func(name usedName) {
 		if engine.IgnoreStale(s.checkUsedName(ctx, name)) != nil {
-			s.usedNames.addName(name.location, name.wasAbsent)
+			s.usedNames.addName(name.location, name.state)
 		}
 	})
 	defer pool.Wait()
@@ -95,8 +95,12 @@ func (s *Service) checkUsedName(ctx context.Context, name usedName) error {
 	if location.Name == "" {
 		return s.checkListings(ctx, location.Directory)
 	}
-	if !s.fullCheckLimiter.Allow() {
-		return s.engine.CheckOwnKey(ctx, location, name.wasAbsent)
+	switch {
+	case s.fullCheckLimiter.Allow():
+	case name.state == nameWritten:
+		return nil
+	default:
+		return s.engine.CheckOwnKey(ctx, location, name.state == nameAbsent)
 	}
 	err := s.checkAllKeysOfName(ctx, location)
 	if err != nil {

@@ -21,8 +21,8 @@ const (
 // name stands for the listing of its directory.
 type usedNames struct {
 	mutex sync.Mutex
-	// members has the usedName.wasAbsent of each location in queue.
-	members map[model.Location]bool
+	// members has each location in queue.
+	members map[model.Location]nameState
 	queue   []queuedName
 	// dropTime is when the queue was last full, or 0.
 	dropTime time.Duration
@@ -35,59 +35,94 @@ type queuedName struct {
 	dueTime  time.Duration
 }
 
+// nameState says what has last happened to a queued name.
+type nameState uint8
+
+const (
+	nameFound nameState = iota
+	// nameAbsent means that the last use can have found no entry. So a host can be waiting for a directory.
+	nameAbsent
+	// nameWriting means that a conditional write of the key has begun since the last use, and nameWritten that it has
+	// succeeded. That proves as much as a HEAD.
+	nameWriting
+	nameWritten
+)
+
 type usedName struct {
 	location model.Location
-	// wasAbsent means that the last use can have found no entry. So a host can be waiting for a directory.
-	wasAbsent bool
+	state    nameState
 }
 
 // NoteOpen schedules a check of a name that is in use, which heals a lost event. It does not block.
 func (s *Service) NoteOpen(location model.Location, isAbsent bool) {
-	s.usedNames.addName(location, isAbsent)
+	state := nameFound
+	if isAbsent {
+		state = nameAbsent
+	}
+	s.usedNames.addName(location, state)
 }
 
 // NoteOverdue is NoteOpen for a name or a listing whose check another process has lost. It is due at once.
 func (s *Service) NoteOverdue(location model.Location) {
 	s.overdueNames.mutex.Lock()
 	defer s.overdueNames.mutex.Unlock()
-	s.overdueNames.appendName(location, true, 0)
+	s.overdueNames.appendName(location, nameAbsent, 0)
 }
 
 // NoteListing is NoteOpen for a directory that a host lists.
 func (s *Service) NoteListing(directory model.InodeID) {
-	s.usedNames.addName(model.Location{Directory: directory}, false)
+	s.usedNames.addName(model.Location{Directory: directory}, nameFound)
 }
 
-func (n *usedNames) addName(location model.Location, isAbsent bool) {
+func (n *usedNames) addName(location model.Location, state nameState) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.appendName(location, isAbsent, usedNameDelay) {
+	if n.appendName(location, state, usedNameDelay) {
 		n.addedCount++
 		unstoredNameGauge.Inc()
 	}
 }
 
 // appendName requires n.mutex.
-func (n *usedNames) appendName(location model.Location, isAbsent bool, delay time.Duration) (isAppended bool) {
-	wasAbsent, isQueued := n.members[location]
+func (n *usedNames) appendName(location model.Location, state nameState, delay time.Duration) (isAppended bool) {
+	previous, isQueued := n.members[location]
 	switch {
-	case isQueued && wasAbsent != isAbsent:
-		n.members[location] = isAbsent
+	case isQueued && previous != state:
+		n.members[location] = state
 	case isQueued:
 	case len(n.queue) >= maxUsedNameCount:
 		n.dropTime = clock.Now()
 	default:
 		if n.members == nil {
-			n.members = map[model.Location]bool{}
+			n.members = map[model.Location]nameState{}
 		}
-		n.members[location] = isAbsent
+		n.members[location] = state
 		n.queue = append(n.queue, queuedName{location, clock.Now() + delay})
 		return true
 	}
 	return false
 }
 
-func (n *usedNames) hasName(location model.Location) bool {
+// BeginWrite implements engine.UsedNames.
+func (n *usedNames) BeginWrite(location model.Location) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if _, isQueued := n.members[location]; isQueued {
+		n.members[location] = nameWriting
+	}
+}
+
+// ConfirmWrite implements engine.UsedNames.
+func (n *usedNames) ConfirmWrite(location model.Location) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.members[location] == nameWriting {
+		n.members[location] = nameWritten
+	}
+}
+
+// HasName implements engine.UsedNames.
+func (n *usedNames) HasName(location model.Location) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	_, isQueued := n.members[location]

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,8 +29,26 @@ func TestOnlyAnOverdueNameIsDueAtOnce(t *testing.T) {
 	service.NoteOverdue(overdue)
 	name, isDue := service.takeDueName()
 	require.True(t, isDue)
-	require.Equal(t, usedName{location: overdue, wasAbsent: true}, name)
+	require.Equal(t, usedName{location: overdue, state: nameAbsent}, name)
 	_, isDue = service.takeDueName()
 	require.False(t, isDue)
 	require.Equal(t, []usedName{{location: used}}, service.usedNames.listNames())
+}
+
+func TestOnlyAWriteThatBeginsAfterTheLastUseReplacesItsCheck(t *testing.T) {
+	location := model.Location{Name: "doc"}
+	for steps, expected := range map[string]bool{
+		"use begin confirm": true, "use begin": false, "begin use confirm": false, "use begin use confirm": false,
+		"use begin confirm use": false,
+	} {
+		var names usedNames
+		actions := map[string]func(model.Location){
+			"use":   func(location model.Location) { names.addName(location, nameFound) },
+			"begin": names.BeginWrite, "confirm": names.ConfirmWrite,
+		}
+		for step := range strings.FieldsSeq(steps) {
+			actions[step](location)
+		}
+		require.Equal(t, expected, names.listNames()[0].state == nameWritten, steps)
+	}
 }

@@ -90,8 +90,8 @@ type Engine struct {
 	CoveredPrefixes *otter.Cache[string, struct{}]
 	// SkippedDeletes belongs to Term.
 	SkippedDeletes *SkippedDeletes
-	// IsNameInUse, if not nil, selects the new keys that must not stay unverified.
-	IsNameInUse func(model.Location) bool
+	// UsedNames is nil in a simulation.
+	UsedNames UsedNames
 
 	exportMetadata *otter.Cache[versionKey, exportMetadata]
 	// IsSequential keeps every request on the calling goroutine, for deterministic simulation.

@@ -240,7 +240,7 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 		return err
 	}
 
-	version, writeErr := e.sendWrite(ctx, state, source, condition)
+	version, writeErr := e.sendCheckingWrite(ctx, state, source, condition)
 	state.SettleTime, state.hasSentWrite = e.Clock.Now(), true
 	if bucket.IsOutcomeUnknown(writeErr) { // even after a server error, the store can commit the write later
 		state.SettleTime += bucket.WriteLifetime

@@ -6,10 +6,41 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
 // CheckName compares an existing entry only with the key of its own kind, and only with the current
 // version. The procedures in this file cover the other events of a name that can be lost.
+
+// UsedNames has the names that hosts have used since their last check for lost events.
+type UsedNames interface {
+	HasName(model.Location) bool
+	// BeginWrite precedes a conditional write of a name's key, and ConfirmWrite follows its success.
+	BeginWrite(model.Location)
+	ConfirmWrite(model.Location)
+}
+
+// sendCheckingWrite is sendWrite. Its condition spares the name of the key the check for a use that has preceded it.
+func (e *Engine) sendCheckingWrite(
+	ctx context.Context, state keyState, source *namespace.ExportSource, condition bucket.Condition,
+) (keytable.Version, error) {
+	prefix, component := keymap.SplitKey(state.Name)
+	if e.UsedNames == nil || component == "" {
+		return e.sendWrite(ctx, state, source, condition)
+	}
+	location := source.File.Location
+	if source.File.Inode == 0 {
+		location.Name = keymap.EncodeFileName(component)
+		location.Directory, _ = e.findDirectory(ctx, prefix) // After an error the name keeps its check.
+	}
+	e.UsedNames.BeginWrite(location)
+	version, err := e.sendWrite(ctx, state, source, condition)
+	if err == nil {
+		e.UsedNames.ConfirmWrite(location)
+	}
+	return version, err
+}
 
 // CheckOtherKeys imports what the bucket has for the name at location, whose entry has kind: the prefix
 // beside a file, or the key beside a directory and its marker. It reports whether a directory has no key left.

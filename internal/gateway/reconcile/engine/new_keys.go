@@ -117,7 +117,7 @@ func (e *Engine) describeNewKey(ctx context.Context, key *KeyHints, described *b
 	prefix, component := keymap.SplitKey(key.Key)
 	directory, defaults, err := e.findInheritance(ctx, prefix)
 	location := model.Location{Directory: directory, Name: keymap.EncodeFileName(component)}
-	if err != nil || directory == 0 || e.IsNameInUse != nil && e.IsNameInUse(location) {
+	if err != nil || directory == 0 || e.UsedNames != nil && e.UsedNames.HasName(location) {
 		return IgnoreStale(err)
 	}
 	event := key.Hints.Trusted
