@@ -19,7 +19,7 @@ const (
 	// followerWakeBytes is the backlog at which a follower applies without waiting for the next tick.
 	followerWakeBytes = 128 << 10
 	taskOverheadBytes = 128
-	// maxApplyBatchBytes bounds the backlog that applies while reads wait.
+	// maxApplyBatchBytes bounds the backlog whose writes are published together, while reads wait.
 	maxApplyBatchBytes = 256 << 10
 )
 
@@ -53,6 +53,8 @@ type applier struct {
 	queuedBytes  atomic.Int64
 	appliedIndex atomic.Uint64
 	writeSets    writeSetQueue
+	// results has those of the commands of the running batch.
+	results []any
 	// heldTasks and tickIndex belong to the loop. tickIndex is dispatchedIndex at the previous tick.
 	heldTasks []applyTask
 	tickIndex uint64
@@ -192,7 +194,13 @@ func (a *applier) applyEntries(tasks []applyTask) {
 	r := a.replica
 	isApplied := r.partition.UpdateEach(len(tasks), func(index int, txn kv.Txn, metadata *state.Metadata) {
 		a.applyEntry(&tasks[index], txn, metadata)
+	}, func() {
+		for _, result := range a.results {
+			r.runtime.config.StateMachine.Reveal(r.group, result)
+		}
 	})
+	clear(a.results)
+	a.results = a.results[:0]
 	for index := range tasks {
 		task := &tasks[index]
 		if !isApplied {
@@ -217,11 +225,12 @@ func (a *applier) applyEntry(task *applyTask, txn kv.Txn, metadata *state.Metada
 		writeSetCount.Inc()
 	} else if task.proposals == nil {
 		for command := range splitCommands(task.commands) {
-			machine.Apply(txn, position, command)
+			a.results = append(a.results, machine.Apply(txn, position, command))
 		}
 	}
 	for _, proposal := range task.proposals {
 		proposal.result = machine.Apply(txn, position, proposal.command)
+		a.results = append(a.results, proposal.result)
 	}
 	if task.proposals != nil {
 		r.workCount.Add(uint64(a.writeSets.recordWrites(position, txn, task.commands)))

@@ -35,6 +35,8 @@ func (insertMachine) Apply(txn kv.Txn, _ Position, command []byte) any {
 	return nil
 }
 
+func (insertMachine) Reveal(GroupID, any) {}
+
 func (insertMachine) Publish(Position, any) {}
 
 func dialLoopback(target *runningNode, from NodeID) (net.Conn, error) {

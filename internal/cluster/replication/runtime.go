@@ -43,6 +43,9 @@ type StateMachine interface {
 	// Apply runs on every replica and must be deterministic. It may retain command. After a restart
 	// it runs again for the commands whose writes were not yet on disk.
 	Apply(txn kv.Txn, position Position, command []byte) (result any)
+	// Reveal follows each Apply, in order. Reads overlap Apply and see none of its writes. They do not overlap
+	// Reveal, and see the writes after it.
+	Reveal(group GroupID, result any)
 	// Publish runs on the leader, in log order, after the writes of Apply are visible and before
 	// the proposal completes.
 	Publish(position Position, result any)

@@ -39,6 +39,8 @@ func (m *journalMachine) Apply(txn kv.Txn, _ Position, command []byte) any {
 	return number
 }
 
+func (*journalMachine) Reveal(GroupID, any) {}
+
 func (m *journalMachine) Publish(position Position, _ any) {
 	assert.Equal(m.t, position.Term, m.getTerm(position.Group), "Publish outside an announced term")
 }

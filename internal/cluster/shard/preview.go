@@ -69,7 +69,7 @@ func (t *readLeaseTable) addPreviewed(command previewedCommand) bool {
 	return true
 }
 
-// grantPreviewLease leases scope as it is after the unapplied changes. It must not run concurrently with their application.
+// grantPreviewLease leases scope as it is after the unapplied changes. It runs within the read that lacks them.
 func (t *readLeaseTable) grantPreviewLease(scope statemachine.Scope, expiry time.Duration, unapplied []statemachine.Scope) ReadLease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -101,7 +101,7 @@ func newReadLeaseTable(previousExpiry time.Duration) *readLeaseTable {
 	return table
 }
 
-// grantLease must not run concurrently with the application of a command.
+// grantLease must not run concurrently with recordChanges, or on state from before its last call.
 func (t *readLeaseTable) grantLease(scope statemachine.Scope, now, duration time.Duration) ReadLease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

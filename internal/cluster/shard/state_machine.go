@@ -51,12 +51,6 @@ type applyResult struct {
 
 func (m *stateMachine) Apply(state kv.Txn, position replication.Position, command []byte) any {
 	result := m.runEncodedCommand(state, position, command)
-	if leader := m.leaders[position.Group].Load(); leader != nil {
-		if len(result.txn.ChangedScopes) > 0 {
-			leader.readLeases.recordChanges(result.txn.ChangedScopes)
-		}
-		leader.publishEvents(result.txn.EarlyEvents)
-	}
 	for _, defect := range result.txn.Defects {
 		defectCount.Inc()
 		slog.Error("a command was rejected because of a bug", "shard", position.Group, "index", position.Index, "error", defect)
@@ -77,6 +71,17 @@ func (m *stateMachine) runEncodedCommand(state kv.Txn, position replication.Posi
 	})}
 	result.response, result.err = result.txn.Apply(id, command[commandHeaderBytes:])
 	return result
+}
+
+func (m *stateMachine) Reveal(shard statemachine.ShardID, result any) {
+	leader, txn := m.leaders[shard].Load(), result.(*applyResult).txn
+	if leader == nil {
+		return
+	}
+	if len(txn.ChangedScopes) > 0 {
+		leader.readLeases.recordChanges(txn.ChangedScopes)
+	}
+	leader.publishEvents(txn.EarlyEvents)
 }
 
 func (m *stateMachine) Publish(position replication.Position, result any) {

@@ -1,15 +1,15 @@
 package state
 
 const (
-	// maxArenaValueBytes is the largest value that an overlay copies. It refers to a larger one, whose memory is then
+	// maxArenaValueBytes is the largest value that a partition copies. It refers to a larger one, whose memory is then
 	// free as soon as it is overwritten.
 	maxArenaValueBytes = 4096
 	minArenaBlockBytes = 1 << 10
 	maxArenaBlockBytes = 32 << 10
 )
 
-// arena packs the keys and small values of an overlay into blocks, which spares each an allocation. Blocks are never
-// overwritten, so callers may retain values.
+// arena packs keys or small values into blocks, which spares each an allocation. The blocks of values are never
+// overwritten, so callers may retain them.
 type arena struct {
 	block     []byte
 	usedBytes int

@@ -68,8 +68,10 @@ type overlay struct {
 	// slots is a hash table with linear probing. Its length is a power of two, and it is at most half full.
 	slots []overlaySlot
 	// slab has the unused elements of the last allocation of writes.
-	slab          []pendingWrite
-	arena         arena
+	slab []pendingWrite
+	// recycled has the writes that reset has removed.
+	recycled      []*pendingWrite
+	keys          arena
 	writeSetCount uint32
 	writes        []sortedWrite
 	byteCount     int64
@@ -114,31 +116,56 @@ func (o *overlay) findWrite(hash uint64, key []byte) *pendingWrite {
 	return o.findSlot(hash, key).write
 }
 
-// set takes ownership of a value above maxArenaValueBytes, and copies any other.
+// set copies key and takes ownership of value. The caller adds the memory of values in an arena to byteCount.
 func (o *overlay) set(hash uint64, key, value []byte, below presence) undoRecord {
 	slot := o.findSlot(hash, key)
 	write, isNew := slot.write, slot.write == nil
 	if isNew {
-		write = o.addWrite(slot, pendingWrite{key: o.arena.copyBytes(key), hash: hash, below: below})
+		write = o.addWrite(slot, pendingWrite{key: o.keys.copyBytes(key), hash: hash, below: below})
 	}
 	undo := undoRecord{write, write.value, isNew}
-	if len(write.value) > maxArenaValueBytes {
-		o.byteCount -= int64(len(write.value))
-	}
-	o.byteCount += int64(len(value))
+	o.byteCount += countOwnBytes(value) - countOwnBytes(write.value)
 	write.value = slices.Clip(value)
-	if len(value) > 0 && len(value) <= maxArenaValueBytes {
-		write.value = o.arena.copyBytes(value)
-	}
 	return undo
 }
 
-func (o *overlay) addWrite(slot *overlaySlot, added pendingWrite) *pendingWrite {
+// countOwnBytes returns the memory of value, unless it is in an arena.
+func countOwnBytes(value []byte) int64 {
+	if len(value) <= maxArenaValueBytes {
+		return 0
+	}
+	return int64(len(value))
+}
+
+// reset removes all writes, and keeps their memory for the next ones. No key of o may be in use.
+func (o *overlay) reset() {
+	for _, write := range o.writes {
+		index, mask := write.hash, uint64(len(o.slots)-1)
+		for o.slots[index&mask].write != write.pendingWrite {
+			index++
+		}
+		o.slots[index&mask], *write.pendingWrite = overlaySlot{}, pendingWrite{}
+		o.recycled = append(o.recycled, write.pendingWrite)
+	}
+	o.tree.Clear(false)
+	o.writes, o.keys.block, o.byteCount, o.indexedCount, o.isIndexed = o.writes[:0], o.keys.block[:0], 0, 0, [256]bool{}
+}
+
+func (o *overlay) allocateWrite() (write *pendingWrite) {
+	if last := len(o.recycled) - 1; last >= 0 {
+		write, o.recycled = o.recycled[last], o.recycled[:last]
+		return write
+	}
 	if len(o.slab) == 0 {
 		o.slab = make([]pendingWrite, min(len(o.writes)+1, maxSlabLength))
 	}
-	write := &o.slab[0]
-	*write, *slot, o.slab = added, overlaySlot{added.hash, write}, o.slab[1:]
+	write, o.slab = &o.slab[0], o.slab[1:]
+	return write
+}
+
+func (o *overlay) addWrite(slot *overlaySlot, added pendingWrite) *pendingWrite {
+	write := o.allocateWrite()
+	*write, *slot = added, overlaySlot{added.hash, write}
 	o.writes = append(o.writes, newSortedWrite(write))
 	o.byteCount += int64(len(write.key) + writeOverheadBytes)
 	if 2*len(o.writes) > len(o.slots) {
@@ -201,8 +228,11 @@ func (o *overlay) indexWrites(writes []sortedWrite, isSelected *[256]bool) {
 }
 
 // scanRange calls scanBelow, which scans the same range of the next older layer, and merges its
-// pairs with the overlay. Like scanBelow, it returns false if visit has stopped the scan.
+// pairs with the overlay, which may be nil. Like scanBelow, it returns false if visit has stopped the scan.
 func (o *overlay) scanRange(start, end []byte, visit visitor, scanBelow func(visitor) bool) bool {
+	if o == nil || len(o.writes) == 0 {
+		return scanBelow(visit)
+	}
 	cursor := overlayCursor{tree: o.getTree(start, end), end: end}
 	cursor.fillPage(start)
 	if len(cursor.page) == 0 {

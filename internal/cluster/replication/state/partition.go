@@ -15,6 +15,8 @@ const batchRowBytes = keyPrefixBytes + 11
 
 // Partition is the state of one replica. It is safe for concurrent use.
 //
+// An update runs beside reads. It stages its writes, and excludes reads only while it publishes them.
+//
 // A flush blocks neither reads nor updates:
 //
 //  1. The active overlay becomes the immutable flushing overlay.
@@ -30,23 +32,25 @@ type Partition struct {
 	seed    maphash.Seed
 	filters keyFilters
 
-	// flushMutex is held throughout a flush, and is acquired before mutex.
-	flushMutex sync.Mutex
-	mutex      sync.RWMutex
-	// closed changes only with both mutexes held.
+	// flushMutex is held throughout a flush, and updateMutex throughout an update. Reads share mutex. They are
+	// acquired in that order.
+	flushMutex, updateMutex sync.Mutex
+	mutex                   sync.RWMutex
+	// updateMutex guards updater and nextMetadata.
+	reader, updater transaction
+	nextMetadata    Metadata
+	// The remaining fields change only with updateMutex and mutex held, and closed also with flushMutex.
 	closed           bool
 	metadata         Metadata
 	dirty            bool
 	active, flushing *overlay
-	undoLog          []undoRecord
-	valueBuffer      [maxArenaValueBytes]byte
 }
 
 // OpenPartition returns the partition id, whose stored data must correspond to metadata. A new
 // partition is stored by its first Flush.
 func (s *Store) OpenPartition(id uint32, metadata Metadata) *Partition {
 	s.partitionCount.Add(1)
-	return &Partition{
+	p := &Partition{
 		store:    s,
 		id:       id,
 		serial:   s.lastSerial.Add(1),
@@ -57,6 +61,8 @@ func (s *Store) OpenPartition(id uint32, metadata Metadata) *Partition {
 		dirty:    true,
 		active:   newOverlay(0),
 	}
+	p.reader, p.updater = transaction{Partition: p}, newUpdater(p)
+	return p
 }
 
 func (p *Partition) hashKey(key []byte) uint64 { return maphash.Bytes(p.seed, key) }
@@ -66,7 +72,7 @@ func (p *Partition) Read(read func(kv.Reader)) bool {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	if !p.closed {
-		read((*transaction)(p))
+		read(&p.reader)
 	}
 	return !p.closed
 }
@@ -74,26 +80,33 @@ func (p *Partition) Read(read func(kv.Reader)) bool {
 // Update applies the changes of update atomically. It returns false, without a call, if the
 // partition is closed. It waits for a flush only if the overlays have reached twice their limit.
 func (p *Partition) Update(update func(kv.Txn, *Metadata)) bool {
-	return p.UpdateEach(1, func(_ int, txn kv.Txn, metadata *Metadata) { update(txn, metadata) })
+	return p.UpdateEach(1, func(_ int, txn kv.Txn, metadata *Metadata) { update(txn, metadata) }, func() {})
 }
 
-// UpdateEach is updateCount calls of Update with no read in between. Each release of the lock makes
-// the next update wait until all blocked readers have run, which takes long on a busy machine.
-func (p *Partition) UpdateEach(updateCount int, update func(int, kv.Txn, *Metadata)) bool {
-	p.mutex.Lock()
+// UpdateEach is updateCount calls of Update with no read in between. It then calls reveal, which no read overlaps:
+// each read either precedes reveal and sees none of the changes, or follows it and sees all.
+func (p *Partition) UpdateEach(updateCount int, update func(int, kv.Txn, *Metadata), reveal func()) bool {
+	p.updateMutex.Lock()
 	if p.closed {
-		p.mutex.Unlock()
+		p.updateMutex.Unlock()
 		return false
 	}
-	bytesBefore := p.active.byteCount
+	txn, bytesBefore, valueBytesBefore := &p.updater, p.active.byteCount, p.updater.values.usedBytes
+	p.nextMetadata = p.metadata
 	for index := range updateCount {
-		update(index, (*transaction)(p), &p.metadata)
-		(*transaction)(p).discardUndoFrom(0)
+		update(index, txn, &p.nextMetadata)
+		txn.discardUndoFrom(0)
 	}
-	p.dirty = true
+	p.mutex.Lock()
+	reveal()
+	txn.publishWrites()
+	p.metadata, p.dirty = p.nextMetadata, true
+	p.active.byteCount += int64(txn.values.usedBytes - valueBytesBefore)
+	p.mutex.Unlock()
+	txn.resetStaged()
 	ownBytes := p.active.byteCount
 	totalBytes := p.store.overlayBytes.Add(ownBytes - bytesBefore)
-	p.mutex.Unlock()
+	p.updateMutex.Unlock()
 
 	switch limit := p.store.config.OverlayBytes; {
 	case totalBytes <= limit || ownBytes*p.store.partitionCount.Load() < limit:
@@ -130,20 +143,31 @@ func (p *Partition) flushLocked() Metadata {
 	expectedCount := len(p.active.writes)
 	p.mutex.RUnlock()
 	next := newOverlay(expectedCount * 3 / 4)
-	p.mutex.Lock()
+	p.lockExclusively()
 	flushing, metadata, dirty := p.active, p.metadata, p.dirty
 	p.active, p.flushing, p.dirty = next, flushing, false
-	p.mutex.Unlock()
+	p.unlockExclusively()
 
 	if dirty {
 		p.writeOverlay(flushing, metadata)
 	}
 
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.lockExclusively()
+	defer p.unlockExclusively()
 	p.releaseOverlay(flushing)
 	p.flushing = nil
 	return metadata
+}
+
+// lockExclusively waits for the running update first, since a wait for mutex blocks new reads.
+func (p *Partition) lockExclusively() {
+	p.updateMutex.Lock()
+	p.mutex.Lock()
+}
+
+func (p *Partition) unlockExclusively() {
+	p.mutex.Unlock()
+	p.updateMutex.Unlock()
 }
 
 func (p *Partition) writeOverlay(flushing *overlay, metadata Metadata) {
@@ -198,8 +222,8 @@ func (p *Partition) Close() {
 	defer p.filters.buildMutex.Unlock()
 	p.flushMutex.Lock()
 	defer p.flushMutex.Unlock()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.lockExclusively()
+	defer p.unlockExclusively()
 	if !p.closed {
 		p.store.partitionCount.Add(-1)
 		p.releaseOverlay(p.active)

@@ -56,9 +56,12 @@ func TestPartitionAgreesWithAnInMemoryModel(t *testing.T) {
 				model := versions[len(versions)-1].Clone()
 				written := rapid.SliceOfN(keys, 1, 6).Draw(t, "keys")
 				valueSizes := rapid.SliceOfN(sizes, 6, 6).Draw(t, "sizes")
+				start := keys.Draw(t, "start")
 				partition.Update(func(txn kv.Txn, metadata *Metadata) {
 					metadata.Index++
 					for index, key := range written {
+						require.Equal(t, listPairs(model, start, nil, 0), listPairs(txn, start, nil, 0))
+						require.Equal(t, model.Get(key), txn.Get(key))
 						for _, target := range []kv.Txn{txn, model} {
 							if valueSizes[index] == 0 {
 								target.Delete(key)
@@ -177,4 +180,29 @@ func TestOverlayAndReadCacheStayBounded(t *testing.T) {
 		require.LessOrEqual(t, len(store.cache[index].blocks), 4)
 	}
 	require.GreaterOrEqual(t, store.filterBytes.Load(), int64(0))
+}
+
+func TestReadDuringAnUpdateSeesThePreviousState(t *testing.T) {
+	store, _ := openStore(t, vfs.NewMem())
+	defer store.Close()
+	partition := store.OpenPartition(1, Metadata{})
+	defer partition.Close()
+	requireState := func(expectedIndex uint64, expected ...[2]string) {
+		partition.Read(func(reader kv.Reader) {
+			require.Equal(t, expectedIndex, GetAppliedIndex(reader))
+			require.Equal(t, expected, listPairs(reader, nil, nil, 0))
+			require.Equal(t, expected[0][1], string(reader.Get([]byte(expected[0][0]))))
+		})
+	}
+	partition.Update(func(txn kv.Txn, _ *Metadata) { txn.Set([]byte("a"), []byte("old")) })
+	isRevealed := false
+	partition.UpdateEach(2, func(index int, txn kv.Txn, metadata *Metadata) {
+		metadata.Index++
+		txn.Delete([]byte("a"))
+		txn.Set([]byte{'b' + byte(index)}, []byte("new"))
+		require.Len(t, listPairs(txn, nil, nil, 0), index+1)
+		requireState(0, [2]string{"a", "old"})
+	}, func() { isRevealed = !partition.mutex.TryRLock() })
+	require.True(t, isRevealed, "reveal must run, and exclude reads")
+	requireState(2, [2]string{"b", "new"}, [2]string{"c", "new"})
 }

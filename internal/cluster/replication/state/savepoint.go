@@ -3,22 +3,28 @@ package state
 // undoRecord reverts one write of the running Partition.Update.
 type undoRecord struct {
 	write *pendingWrite
-	// previous is the value that write had, unless isNew says that the active overlay lacked the key.
+	// previous is the value that write had, unless isNew says that the staged overlay lacked the key.
 	previous []byte
 	isNew    bool
 }
 
 func (t *transaction) writeKey(key, value []byte) {
-	hash := (*Partition)(t).hashKey(key)
-	undo := t.active.set(hash, key, value, presenceLikely)
+	hash := t.hashKey(key)
+	undo := t.stageWrite(hash, key, value, presenceLikely)
 	if undo.isNew && value != nil {
-		undo.write.below = t.getPresenceBelowActive(hash, key)
+		undo.write.below = t.getPublishedPresence(hash, key)
 	}
 	t.undoLog = append(t.undoLog, undo)
 }
 
-// getPresenceBelowActive does not read the database. Most keys are read just before they are written.
-func (t *transaction) getPresenceBelowActive(hash uint64, key []byte) presence {
+// getPublishedPresence does not read the database. Most keys are read just before they are written.
+func (t *transaction) getPublishedPresence(hash uint64, key []byte) presence {
+	write := t.active.findWrite(hash, key)
+	if write != nil && write.value == nil {
+		return presenceAbsent
+	} else if write != nil {
+		return presenceLikely
+	}
 	if t.flushing.findWrite(hash, key) != nil {
 		return presenceUnknown
 	}
@@ -43,9 +49,9 @@ func (t *transaction) RevertTo(savepoint int) {
 		undo := t.undoLog[index]
 		hash, key := undo.write.hash, undo.write.key
 		if undo.isNew {
-			undo.previous = t.getBelowActive(hash, key)
+			undo.previous = t.getPublished(hash, key)
 		}
-		t.active.set(hash, key, undo.previous, presenceLikely)
+		t.stageWrite(hash, key, undo.previous, presenceLikely)
 	}
 	t.discardUndoFrom(savepoint)
 }

@@ -7,28 +7,72 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// transaction is a Partition whose mutex is held. It implements kv.Txn.
-type transaction Partition
+// transaction implements kv.Txn for the running update of a Partition, and kv.Reader for its reads.
+type transaction struct {
+	*Partition
+	// staged has the writes of the update, which no read sees yet. It is nil for reads, as are the other fields.
+	staged  *overlay
+	undoLog []undoRecord
+	values  arena
+	// valueBuffer has the capacity maxArenaValueBytes.
+	valueBuffer []byte
+}
+
+// maxReusedWriteCount bounds the memory that the staged overlay keeps after a large update.
+const maxReusedWriteCount = 4096
+
+func newUpdater(p *Partition) transaction {
+	return transaction{Partition: p, staged: newOverlay(0), valueBuffer: make([]byte, 0, maxArenaValueBytes)}
+}
+
+// stageWrite takes ownership of a value above maxArenaValueBytes, and copies any other.
+func (t *transaction) stageWrite(hash uint64, key, value []byte, below presence) undoRecord {
+	if len(value) > 0 && len(value) <= maxArenaValueBytes {
+		value = t.values.copyBytes(value)
+	}
+	return t.staged.set(hash, key, value, below)
+}
+
+// publishWrites copies the staged writes to the active overlay. The caller holds both mutexes.
+func (t *transaction) publishWrites() {
+	for _, write := range t.staged.writes {
+		if write.value == nil && write.below == presenceAbsent { // The key was created and deleted again.
+			continue
+		}
+		t.active.set(write.hash, write.key, write.value, write.below).write.isCopied = write.isCopied
+	}
+}
+
+func (t *transaction) resetStaged() {
+	if len(t.staged.writes) > maxReusedWriteCount {
+		t.staged = newOverlay(0)
+	} else {
+		t.staged.reset()
+	}
+}
 
 func (t *transaction) Get(key []byte) []byte {
-	hash := (*Partition)(t).hashKey(key)
+	hash := t.hashKey(key)
+	write := t.staged.findWrite(hash, key)
+	if write != nil {
+		return write.value
+	}
+	return t.getPublished(hash, key)
+}
+
+func (t *transaction) getPublished(hash uint64, key []byte) []byte {
 	write := t.active.findWrite(hash, key)
+	if write == nil {
+		write = t.flushing.findWrite(hash, key)
+	}
 	if write != nil {
 		return write.value
 	}
-	return t.getBelowActive(hash, key)
+	return t.getStored(hash, key)
 }
 
-func (t *transaction) getBelowActive(hash uint64, key []byte) []byte {
-	write := t.flushing.findWrite(hash, key)
-	if write != nil {
-		return write.value
-	}
-	return (*Partition)(t).getStored(hash, key)
-}
-
-// AvailableBuffer is safe to reuse, because the overlay copies each value that fits into it.
-func (t *transaction) AvailableBuffer() []byte { return t.valueBuffer[:0] }
+// AvailableBuffer is safe to reuse, because stageWrite copies each value that fits into it.
+func (t *transaction) AvailableBuffer() []byte { return t.valueBuffer }
 
 func (t *transaction) Set(key, value []byte) { t.writeKey(key, value) }
 
@@ -38,13 +82,10 @@ func (t *transaction) Scan(start, end []byte, visit visitor) {
 	if end != nil && bytes.Compare(start, end) >= 0 {
 		return
 	}
-	scanStored := func(visit visitor) bool { return (*Partition)(t).scanStored(start, end, visit) }
-	t.active.scanRange(start, end, visit, func(visit visitor) bool {
-		if t.flushing == nil {
-			return scanStored(visit)
-		}
-		return t.flushing.scanRange(start, end, visit, scanStored)
-	})
+	scanStored := func(visit visitor) bool { return t.scanStored(start, end, visit) }
+	scanFlushing := func(visit visitor) bool { return t.flushing.scanRange(start, end, visit, scanStored) }
+	scanActive := func(visit visitor) bool { return t.active.scanRange(start, end, visit, scanFlushing) }
+	t.staged.scanRange(start, end, visit, scanActive)
 }
 
 // minPrefetchCount is the number of lookups that cost more than one scan, which cannot use filters.
@@ -52,7 +93,7 @@ const minPrefetchCount = 4
 
 // Prefetch fills the read cache with one scan; see kv.Prefetch. It gives up where keys are sparse.
 func (t *transaction) Prefetch(keys [][]byte) {
-	p := (*Partition)(t)
+	p := t.Partition
 	// A flush updates the cache for the keys of its overlay, and must not be overtaken.
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
 		hash := p.hashKey(key)

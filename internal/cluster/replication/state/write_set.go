@@ -60,14 +60,14 @@ func CountWrites(txn kv.Txn) int { return len(txn.(*transaction).undoLog) }
 
 // AppendWrites appends the write set of a running Partition.Update, which applies entry, to encoded.
 func AppendWrites(encoded []byte, txn kv.Txn, entry []byte) []byte {
-	log, active, searchOffset := txn.(*transaction).undoLog, txn.(*transaction).active, 0
-	active.writeSetCount++
+	log, staged, searchOffset := txn.(*transaction).undoLog, txn.(*transaction).staged, 0
+	staged.writeSetCount++
 	for _, undo := range log {
 		write, flags := undo.write, presenceLikely
-		if write.writeSetNumber == active.writeSetCount {
+		if write.writeSetNumber == staged.writeSetCount {
 			continue
 		}
-		write.writeSetNumber = active.writeSetCount
+		write.writeSetNumber = staged.writeSetCount
 		if undo.isNew {
 			flags = write.below
 		} else if undo.previous == nil {
@@ -90,7 +90,7 @@ func AppendWrites(encoded []byte, txn kv.Txn, entry []byte) []byte {
 // that of the other one before it. It retains neither encoded nor entry.
 func ApplyWrites(txn kv.Txn, encoded, entry []byte) {
 	readUint32 := func(offset int) uint32 { return binary.LittleEndian.Uint32(encoded[offset:]) }
-	for p := (*Partition)(txn.(*transaction)); len(encoded) > 0; {
+	for t := txn.(*transaction); len(encoded) > 0; {
 		keyEnd := writeHeaderBytes + readUint32(0)
 		literalEnd := keyEnd + readUint32(4)
 		flags, key, literal := presence(encoded[writeHeaderBytes-1]), encoded[writeHeaderBytes:keyEnd], encoded[keyEnd:literalEnd]
@@ -103,6 +103,6 @@ func ApplyWrites(txn kv.Txn, encoded, entry []byte) {
 		} else if len(literal) > 0 {
 			value = literal
 		}
-		p.active.set(p.hashKey(key), key, value, flags&^flagHasSpan).write.isCopied = true
+		t.stageWrite(t.hashKey(key), key, value, flags&^flagHasSpan).write.isCopied = true
 	}
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"context"
-	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,7 +12,7 @@ import (
 
 func newDetachedTransaction() *transaction {
 	store := &Store{ctx: context.Background(), cache: newReadCache(1 << 20)}
-	return &transaction{seed: maphash.MakeSeed(), store: store, active: newOverlay(0)}
+	return &store.OpenPartition(1, Metadata{}).updater
 }
 
 func TestWriteSetRestoresValuesFromTheEntry(t *testing.T) {
