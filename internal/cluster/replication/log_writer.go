@@ -76,10 +76,26 @@ func (rt *Runtime) runLogWriter() {
 			if err := disk.RetryWhileFull(rt.ctx, batch.Write); rt.ctx.Err() == nil {
 				rt.storage.exitOnError(err)
 				rt.runEvent(func() { rt.finishWrite(batch) })
+				rt.removeSegments(batch)
 			}
 		case <-rt.ctx.Done():
 			return
 		}
+	}
+}
+
+// removeSegments follows the responses to batch, because each removal syncs the directory. After the first it stops
+// for a waiting batch, which then continues.
+func (rt *Runtime) removeSegments(batch *wal.Batch) {
+	for hasMore := true; hasMore; hasMore = hasMore && len(rt.writer.batches) == 0 {
+		err := disk.RetryWhileFull(rt.ctx, func() (err error) {
+			hasMore, err = batch.RemoveSegment()
+			return err
+		})
+		if rt.ctx.Err() != nil {
+			return
+		}
+		rt.storage.exitOnError(err)
 	}
 }
 

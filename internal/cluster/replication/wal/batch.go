@@ -46,12 +46,16 @@ type Batch struct {
 // GetSequence returns the sequence number of the batch.
 func (b *Batch) GetSequence() uint64 { return b.sequence }
 
-// Write makes the batch durable, then removes the released segments. It may be retried after an error.
-func (b *Batch) Write() error {
-	if err := b.files.write(b.segment, b.offset, b.encode()); err != nil {
-		return err
+// Write makes the batch durable. It may be retried after an error.
+func (b *Batch) Write() error { return b.files.write(b.segment, b.offset, b.encode()) }
+
+// RemoveSegment removes the oldest segment that was released before the batch, and reports whether there was one.
+// It may follow a successful Write, also after Release, and must not overlap the next Write.
+func (b *Batch) RemoveSegment() (isRemoved bool, err error) {
+	if b.files.live[0] >= b.firstSegment {
+		return false, nil
 	}
-	return b.files.dropBefore(b.firstSegment)
+	return true, b.files.removeOldest()
 }
 
 // appendRecord returns the data of the new record.

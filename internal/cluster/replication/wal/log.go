@@ -74,7 +74,7 @@ func (l *Log) GetOpenSequence() uint64 { return l.open.sequence }
 // GetSegmentRange returns the oldest segment and the segment of the open batch.
 func (l *Log) GetSegmentRange() (first, last uint32) { return l.firstSegment, l.open.segment }
 
-// DropBefore releases the segments before segment. They are removed after the open batch is durable.
+// DropBefore releases the segments before segment. Batch.RemoveSegment of the open batch removes them.
 func (l *Log) DropBefore(segment uint32) {
 	l.firstSegment = max(l.firstSegment, min(segment, l.open.segment))
 }

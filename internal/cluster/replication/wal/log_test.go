@@ -30,6 +30,11 @@ func commitBatch(t require.TestingT, log *Log) {
 	batch := log.Seal()
 	require.NoError(t, batch.Write())
 	log.Release(batch)
+	for isRemoved := true; isRemoved; {
+		var err error
+		isRemoved, err = batch.RemoveSegment()
+		require.NoError(t, err)
+	}
 }
 
 func TestRecoveryReturnsExactlyTheWrittenBatches(t *testing.T) {

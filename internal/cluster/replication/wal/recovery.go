@@ -67,7 +67,7 @@ func listSegmentFiles(fs vfs.FS, directory string) (*segmentFiles, error) {
 			files.free = append(files.free, uint32(segment))
 		}
 	}
-	// An interrupted rename, or a copy of a live directory, can leave both names. dropBefore replaces the free file.
+	// An interrupted rename, or a copy of a live directory, can leave both names. removeOldest replaces the free file.
 	files.free = slices.DeleteFunc(files.free, func(segment uint32) bool { return slices.Contains(files.live, segment) })
 	return files, nil
 }

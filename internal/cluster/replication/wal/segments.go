@@ -35,6 +35,8 @@ type segmentFiles struct {
 	free         []uint32
 	current      vfs.File
 	currentBytes int64
+	// isOldestUnlinked means that the removal of live[0] awaits the sync of the directory.
+	isOldestUnlinked bool
 }
 
 func (s *segmentFiles) getPath(segment uint32, suffix string) string {
@@ -94,25 +96,29 @@ func (s *segmentFiles) create(segment uint32) error {
 	return nil
 }
 
-// dropBefore removes the oldest segments one at a time, so that a crash leaves no gap.
-func (s *segmentFiles) dropBefore(segment uint32) error {
-	for s.live[0] < segment {
-		oldest := s.live[0]
-		path := s.getPath(oldest, segmentSuffix)
-		if len(s.free) < maxFreeFiles {
-			if err := s.fs.Rename(path, s.getPath(oldest, freeSuffix)); err != nil {
-				return err
-			}
+// removeOldest syncs each removal, so that a crash leaves no gap. It may be retried after an error.
+func (s *segmentFiles) removeOldest() (err error) {
+	oldest := s.live[0]
+	path := s.getPath(oldest, segmentSuffix)
+	switch {
+	case s.isOldestUnlinked:
+	case len(s.free) >= maxFreeFiles:
+		err = s.fs.Remove(path)
+	default:
+		err = s.fs.Rename(path, s.getPath(oldest, freeSuffix))
+		if err == nil {
 			s.free = append(s.free, oldest)
-		} else if err := s.fs.Remove(path); err != nil {
-			return err
-		}
-		s.live = s.live[1:]
-		if err := disk.SyncDirectory(s.fs, s.directory); err != nil {
-			return err
 		}
 	}
-	return nil
+	if err != nil {
+		return err
+	}
+	err = disk.SyncDirectory(s.fs, s.directory)
+	s.isOldestUnlinked = err != nil
+	if err == nil {
+		s.live = s.live[1:]
+	}
+	return err
 }
 
 func (s *segmentFiles) closeCurrent() error {
