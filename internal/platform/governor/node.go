@@ -10,8 +10,11 @@ import (
 const (
 	nodeSampleInterval = 200 * time.Millisecond
 	// peakDecay halves the recent peak in 7 s, so that the processor count rarely changes.
-	peakDecay         = 0.98
+	peakDecay = 0.98
+	// The heap may grow by nodeHeadroomBytes for each used core, which is about 2.5 s of allocations. Requests are
+	// slower during a collection, so those must stay rare at any load.
 	nodeHeadroomBytes = 224 << 20
+	maxHeadroomCores  = 4
 )
 
 // NodePolicy trades the latency of a node against its CPU time, since each spare processor causes wake-ups.
@@ -48,7 +51,7 @@ func StartForNode(policy NodePolicy) (stop func()) {
 			}
 			peakCores = max(g.measureUsedCores(), peakDecay*peakCores)
 			g.setProcessorCount(policy.chooseProcessorCount(g.processorCount, peakCores))
-			g.setGCPercent(chooseNodeGCPercent(g.readLiveBytes()))
+			g.setGCPercent(chooseNodeGCPercent(g.readLiveBytes(), peakCores))
 		}
 	})
 	return func() {
@@ -65,7 +68,8 @@ func (p NodePolicy) chooseProcessorCount(current int, peakCores float64) int {
 	return max(needed, p.minProcessorCount)
 }
 
-func chooseNodeGCPercent(liveBytes uint64) int {
+func chooseNodeGCPercent(liveBytes uint64, peakCores float64) int {
 	const minPercent, maxPercent = 40, 400
-	return min(max(int(100*nodeHeadroomBytes/max(liveBytes, 1)), minPercent), maxPercent)
+	headroomBytes := uint64(nodeHeadroomBytes * min(max(peakCores, 1), maxHeadroomCores))
+	return min(max(int(100*headroomBytes/max(liveBytes, 1)), minPercent), maxPercent)
 }
