@@ -34,7 +34,7 @@ func (h *host) newSaveFrom(file model.FileRef, base model.Revision) *protocol.Sa
 
 func TestSquashedHostGetsNoContentOfAPrivateFileOfRoot(t *testing.T) {
 	owner, h := startSquashedHost(t)
-	directory, file := owner.createTree("tree")
+	_, file := owner.createTree("tree")
 	require.NotEmpty(t, mustCall(h, mountrpc.GetFile, &protocol.GetFileRequest{File: file, Content: true}).Snapshot.Extents)
 	owner.setMode(file, 0o640)
 	secret := &protocol.AttributeChange{Attribute: model.ExtendedAttribute{Name: "user.secret", Value: []byte("value")}}
@@ -44,7 +44,7 @@ func TestSquashedHostGetsNoContentOfAPrivateFileOfRoot(t *testing.T) {
 	require.Empty(t, reply.Snapshot.Extents)
 	require.Empty(t, reply.ExtendedAttributes)
 	require.Empty(t, mustCall(h, mountrpc.Lookup, &protocol.LookupRequest{Location: file.Location, Content: true}).Snapshot.Extents)
-	lookup := &protocol.FileLookupRequest{Shard: directory.Inode.Home(), Location: file.Location, NeedsBytes: true}
+	lookup := &protocol.FileLookupRequest{Location: file.Location, NeedsBytes: true}
 	require.Empty(t, mustCall(h, mountrpc.LookupFile, lookup).Entry.Snapshot.Extents)
 	assertRefused(h, status.PermissionDenied, mountrpc.GetFile, &protocol.GetFileRequest{File: file, Content: true})
 	assertRefused(h, status.PermissionDenied, mountrpc.SetLock, h.newLock(file, model.LockShared))

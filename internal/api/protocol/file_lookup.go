@@ -18,10 +18,7 @@ type FileRevision struct {
 
 // FileLookupRequest is a LookupRequest for a name that is probably not a directory.
 type FileLookupRequest struct {
-	Shard statemachine.ShardID
-	// Location.Directory is 0 if the host knows only that directory's own location, Parent.
 	Location model.Location
-	Parent   model.Location
 	// IsWriter asks for the extents, after a check of the bucket.
 	IsWriter     bool
 	NeedsExtents bool
@@ -30,7 +27,7 @@ type FileLookupRequest struct {
 	Cached     FileRevision
 	// Prefix, if not nil, is the path to the directory, which the host has resolved under leases.
 	Prefix *string
-	// Lease is that of a LookupRequest, if Location.Directory is known. Only then can the entry be a directory.
+	// Lease is that of a LookupRequest.
 	Lease dirlease.Version
 	// Holder is that of a GetFileRequest.
 	Holder model.LeaseEpoch
@@ -62,5 +59,5 @@ type EarlyCheckRequest struct {
 }
 
 func (r *EarlyCheckRequest) GetShard() statemachine.ShardID { return r.Shard }
-func (r *FileLookupRequest) GetShard() statemachine.ShardID { return r.Shard }
+func (r *FileLookupRequest) GetShard() statemachine.ShardID { return r.Location.Directory.Home() }
 func (r *FileLookupReply) GetClock() *model.ShardTime       { return &r.Entry.Clock }

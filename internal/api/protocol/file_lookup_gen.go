@@ -173,17 +173,11 @@ func (z *FileLookupReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileLookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
-	o = msgp.AppendUint32(o, uint32(z.Shard))
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Location")
-		return
-	}
-	o, err = z.Parent.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Parent")
 		return
 	}
 	o = msgp.AppendBool(o, z.IsWriter)
@@ -237,29 +231,9 @@ func (z *FileLookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shard")
-				return
-			}
-			z.Shard = statemachine.ShardID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		bts, err = z.Location.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Location")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Parent.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Parent")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -289,19 +263,19 @@ func (z *FileLookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Cached")
 			return
 		}
-		for zb0003 > 0 {
+		for zb0002 > 0 {
 			bts, err = z.Cached.Inode.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Cached", "Inode")
 				return
 			}
-			if zb0003--; zb0003 == 0 {
+			if zb0002--; zb0002 == 0 {
 				break
 			}
 			bts, err = z.Cached.Revision.UnmarshalMsg(bts)
@@ -309,10 +283,10 @@ func (z *FileLookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Cached", "Revision")
 				return
 			}
-			if zb0003--; zb0003 == 0 {
+			if zb0002--; zb0002 == 0 {
 				break
 			}
-			for ; zb0003 > 0; zb0003-- {
+			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -358,16 +332,16 @@ func (z *FileLookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Renewals")
 			return
 		}
-		if cap(z.Renewals) >= int(zb0004) {
-			z.Renewals = (z.Renewals)[:zb0004]
+		if cap(z.Renewals) >= int(zb0003) {
+			z.Renewals = (z.Renewals)[:zb0003]
 		} else {
-			z.Renewals = make([]dirlease.Renewal, zb0004)
+			z.Renewals = make([]dirlease.Renewal, zb0003)
 		}
 		for za0001 := range z.Renewals {
 			bts, err = z.Renewals[za0001].UnmarshalMsg(bts)
@@ -401,7 +375,7 @@ func (z *FileLookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FileLookupRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Location.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + 1 + z.Cached.Inode.Msgsize() + z.Cached.Revision.Msgsize()
+	s = 1 + z.Location.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + 1 + z.Cached.Inode.Msgsize() + z.Cached.Revision.Msgsize()
 	if z.Prefix == nil {
 		s += msgp.NilSize
 	} else {

@@ -112,8 +112,7 @@ func (c *Client) sendFileLookup(
 	intent, ticket := options.Open, c.directories.BeginLookup(location)
 	renewals := c.directoryRenewals.BeginAttachedRenewals(ticket)
 	request := &protocol.FileLookupRequest{
-		Shard: location.Directory.Home(), Location: location,
-		Lease: ticket.Version, Renewals: dirlease.ListRenewals(renewals),
+		Location: location, Lease: ticket.Version, Renewals: dirlease.ListRenewals(renewals),
 		IsWriter: intent.IsWriter, NeedsExtents: options.NeedsContent, NeedsBytes: intent.NeedsBytes,
 		CheckID: intent.CheckID,
 	}

@@ -17,6 +17,8 @@ func (s *Server) recordLoad(identity pki.Identity, request any) {
 	switch request := request.(type) {
 	case *protocol.LookupRequest:
 		call.Directory = request.Location.Directory
+	case *protocol.FileLookupRequest:
+		call.Directory = request.Location.Directory
 	case *protocol.GetFileRequest:
 		call.Directory = request.File.Location.Directory
 	case *protocol.ReadDirectoryRequest:

@@ -6,8 +6,6 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
-	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
 // writerCheckTimeout is short because the host's kernel locks the directory during a lookup. The open
@@ -19,21 +17,7 @@ func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupReque
 		Location: request.Location, Content: request.IsWriter || request.NeedsExtents,
 		Lease: request.Lease, Renewals: request.Renewals,
 	}
-	isPredicted, lookupName := request.Location.Directory == 0, c.lookupName
-	if isPredicted {
-		lookupName = c.describeName
-		err := c.term.leader.Read(ctx, func(view *statemachine.View) {
-			lookup.Location.Directory = namespace.GetDirectoryHint(view, request.Parent)
-		})
-		if lookup.Location.Directory == 0 {
-			return &protocol.FileLookupReply{}, err
-		}
-	}
-	if err := c.checkShard(lookup.GetShard()); err != nil {
-		return nil, err
-	}
-	c.recordLoad(c.identity, lookup)
-	entry, err := lookupName(ctx, lookup)
+	entry, err := c.lookupName(ctx, lookup)
 	isChecked := false
 	if err == nil && request.IsWriter && entry.Snapshot.Stat.Kind == model.KindFile {
 		if request.NeedsBytes {
@@ -43,9 +27,9 @@ func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupReque
 		defer cancel()
 		isChecked = c.awaitEarlyCheck(checkCtx, request.CheckID, lookup.Location, false) ||
 			c.Syncer.CheckResolvedName(checkCtx, lookup.Location, request.Prefix) == nil
-		entry, err = lookupName(ctx, lookup)
+		entry, err = c.lookupName(ctx, lookup)
 	}
-	if err != nil || isPredicted && entry.Snapshot.Stat.Kind == model.KindDirectory || lookup.Content && entry.Found && !entry.HasExtents {
+	if err != nil || lookup.Content && entry.Found && !entry.HasExtents {
 		return &protocol.FileLookupReply{}, err
 	}
 	found := protocol.FileRevision{Inode: entry.Snapshot.Stat.Inode, Revision: entry.Snapshot.Stat.Revision}
