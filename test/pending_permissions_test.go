@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 // truncationPrelude leaves descriptor with an unsaved truncation of doc, which only root may read.
@@ -30,6 +32,8 @@ func TestWiderPermissionsWaitForTheSaveOfATruncation(t *testing.T) {
 		"setuid":         {`os.fchown(descriptor, 1001, 1001); os.fchmod(descriptor, 0o4755)`, `1001, 1001, 0o4755`},
 		"chown of setuid": {
 			`os.fchmod(descriptor, 0o4755); os.fchown(descriptor, 1001, 1001)`, `1001, 1001, 0o755`},
+		"hard link": {
+			`os.link(remote + "doc", remote + "link"); os.chown(local + "link", 1001, -1)`, `1001, 0, 0o640`},
 		"later chmod of another host": {
 			`os.fchown(descriptor, 1002, 0); os.fchmod(descriptor, 0o644); os.chmod(remote + "doc", 0o640)`,
 			`1002, 0, 0o640`},
@@ -66,6 +70,16 @@ write_file(remote + "doc", b"winner")
 os.close(descriptor)
 write_file(local + "doc", b"later")
 require_equal(describe_file(), (0, 0, 0o640, b"later"))`)
+}
+
+func TestEndOfALeasePublishesADurableTruncationWithItsNewOwner(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.hosts[0].runScript("umask 077; printf secret > doc")
+	f.startSuspendedScript(`exec 3> doc 4>&3; exec 4>&-; chown 1001 doc; suspend`)
+	f.waitForOutput(f.hosts[1], "stat -c %u:%s doc", "0:6")
+	f.cluster.Hosts[0].Kill()
+	f.waitForOutput(f.hosts[1], "stat -c %u:%s doc", "1001:0")
 }
 
 func TestNewOwnerOfATruncatedFileGetsNoVersionOfTheOldContent(t *testing.T) {

@@ -20,4 +20,4 @@ It covers calls through the descriptor, and calls by name from the truncating pr
 **Price.** Until the save, `stat` by name shows the old owner, like the old size. An overwrite in place without a truncation is not covered: such handles stay dirty for long.
 Below cluster version 4 the change applies at once.
 
-Ten of the twelve cases of `test/pending_permissions_test.go` fail on 78e0edf.
+`test/pending_permissions_test.go` has the tests. Ten of its first twelve cases fail on 78e0edf.
