@@ -89,7 +89,12 @@ CI runs seeds 0 to 299. Each row is one run of new seeds on the model of its tim
 |---|---|---|---|
 | 0 to 2,499 | 27 | After the kill of an idle fork, its parent's unlock saved nothing. The kill of a process that had only read cached pages made later writes of others a conflict copy. A file that a rename on its host had replaced lost the revision of a closed handle. `fsync` succeeded beside an unpublished edit. An unlock did not end an empty rewrite | 5 |
 | 2,500 to 4,999 | 16 | A refused write stayed in the page cache. A lock holder's truncation became a conflict copy. An unlock skipped a rewrite that its holder had opened | 6 |
-ROWS
+| 5,000 to 6,999 | 5 | Writes to a removed file lost to a truncation once that was exported. A truncation at a descendant's exit reached no ancestor. An unlock saved writes before the truncation that had removed them | 2 |
+| 7,000 to 8,499 | 1 | A descendant's later truncation did not decide the size | 0 |
+| 300 to 1,799, unrestricted | 2 | The conflict copy of a mapped store had pages of a newer revision | 1, in the invariants |
+
+Each failure has been fixed or left open, but no run of new seeds was free of failures, so more remain.
+
 Seeds 77 and 379 were rules of the old mount in the model, which now predicts the contract's: a truncation that loses fails, and a dirty handle advances only across saves that would merge.
 
 `TestSaveAfterMoveToDirectoryThatVanishedBecomesConflictCopy` had failed once, and lost no save. If the host learned of the move before the save, the copy went to the mount's root,

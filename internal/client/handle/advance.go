@@ -160,6 +160,9 @@ func (h *Handle) FollowSave(saved *Saved, following Following) bool {
 		if h.IsTruncated() {
 			next.addWritesOf(saved.changes)
 		}
+		if h.IsTruncated() && saved.changes.IsTruncated() && !following.IsLater { // The later one decides the size.
+			next.setSize(newer.Stat.Size)
+		}
 	}
 	if !h.isOvertaken && following.IsLater {
 		if saved.appended.end == 0 { // A resize first saves the earlier appends, so these were concurrent with it.

@@ -261,3 +261,6 @@ unrestricted store after truncated writes mixes no pages with large cells:
 unrestricted close of a later descriptor reports the save of its unlock:
   t0 open 2 a CREAT|RDWR; t0 setlk 2 exclusive 0 0; t0 open 3 b CREAT|WRONLY; t0 write 3 VV 4;
   t1 open 4 b TRUNC|WRONLY; t1 write 4 tttttttt 0; t1 close 4; t0 reopen 2 5; t0 close 5
+later truncation of a descendant decides the size:
+  t0 open 2 a CREAT|RDWR; t0 write 2 HHH 4; t0 fsync 2; t0 store 2 YYY 1; t0 close 2; t0 open 3 a TRUNC|WRONLY;
+  t0 fork 4; t4 truncate a 1
