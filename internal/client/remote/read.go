@@ -9,7 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
-	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -153,12 +153,14 @@ func (r blockReader) copyExtent(target []byte, extent *model.Extent) error {
 		}
 		<-block.loaded
 		if block.err != nil {
+			r.client.cache.releaseBlock(block)
 			return block.err
 		}
 		byteCount := copy(target, block.data[sourceOffset-block.key.offset:])
 		if r.isSequential && len(block.data) == largeBlockBytes {
 			r.client.cache.recordStreamed(block, byteCount)
 		}
+		r.client.cache.releaseBlock(block)
 		target, sourceOffset = target[byteCount:], sourceOffset+uint64(byteCount)
 	}
 	return nil
@@ -179,11 +181,13 @@ func (r blockReader) prefetchExtents(extents model.Extents) {
 			block, isNew := c.cache.reserveBlock(r.locateBlock(extent, sourceOffset))
 			sourceOffset = block.key.offset + max(block.key.length, smallBlockBytes)
 			if !isNew {
+				c.cache.releaseBlock(block)
 				<-c.prefetchSlots
 				continue
 			}
 			go func() { // ends with its call, at the latest when c closes
 				r.loadBlock(c.NewCallContext(), block, extent)
+				c.cache.releaseBlock(block)
 				<-c.prefetchSlots
 			}()
 		}
@@ -204,14 +208,17 @@ func (r blockReader) loadBlock(ctx context.Context, block *cacheEntry, extent *m
 		stripe = extent.Offset / chunkref.MaxSize // the gateway that a sequential writer sent it to
 	}
 	var data []byte
-	shard := r.client.spreadShard(request.GetShard(), stripe)
-	reply, err := membership.CallShard(ctx, router, shard, mountrpc.ReadExtent, request)
-	if err == nil {
-		data = reply.Data
-		if uint64(len(data)) != key.length {
-			err = status.Errorf(status.DataLoss, "a read of %d bytes returned %d", key.length, len(data))
+	var ownsData bool
+	err := router.Route(ctx, r.client.spreadShard(request.GetShard(), stripe), func(conn *rpc.Conn) error {
+		reply, err := mountrpc.ReadExtent.Call(ctx, conn, request)
+		if err == nil {
+			data, ownsData = reply.Data, !conn.IsLocal() // A gateway in this process shares its own cache.
 		}
+		return err
+	})
+	if err == nil && uint64(len(data)) != key.length {
+		err = status.Errorf(status.DataLoss, "a read of %d bytes returned %d", key.length, len(data))
 	}
 	fetchedBytesCounter.Add(float64(len(data)))
-	r.client.cache.finishBlock(block, data, err)
+	r.client.cache.finishBlock(block, data, ownsData, err)
 }

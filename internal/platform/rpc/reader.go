@@ -45,7 +45,7 @@ func (r *frameReader) readAvailable() error {
 			if header.length > r.maxBytes {
 				return fmt.Errorf("a frame of %d bytes exceeds the limit of %d bytes", header.length, r.maxBytes)
 			}
-			r.payload = make([]byte, header.length)
+			r.payload = sparePayloads.takePayload(header.length)
 			continue
 		}
 		r.payload = nil
