@@ -25,7 +25,10 @@ const (
 	// DefaultReplicaCount is the number of replicas of each shard, given enough nodes.
 	DefaultReplicaCount = membership.DefaultReplicaCount
 
-	defaultCacheBytes  = 256 << 20
+	defaultCacheBytes = 256 << 20
+	// maxOverlayBytes is about what a busy node writes between two checkpoints, which flush everything. The longer an
+	// overlay lasts, the fewer short-lived rows and unexported bodies reach the database.
+	maxOverlayBytes    = 128 << 20
 	defaultRepairDelay = time.Minute
 )
 
@@ -46,7 +49,7 @@ type Config struct {
 	DebugListen    string
 	FaultInjection bool
 
-	// OverlayBytes is that of replication.Config.
+	// OverlayBytes is that of replication.Config. The default is 3/8 of CacheBytes, up to maxOverlayBytes.
 	OverlayBytes int64
 	// Scope is the membership.Topology.Scope that this node is configured for.
 	Scope string

@@ -4,6 +4,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -244,7 +245,7 @@ func (n *Node) Run(ctx context.Context) error {
 		Directory:    n.config.DataDirectory,
 		FS:           n.fs,
 		CacheBytes:   n.config.CacheBytes,
-		OverlayBytes: n.config.OverlayBytes,
+		OverlayBytes: cmp.Or(n.config.OverlayBytes, min(n.config.CacheBytes*3/8, maxOverlayBytes)),
 		Dial:         n.router.DialStream,
 		StateMachine: (*stateMachine)(n),
 		Witnesses:    n.witnesses,
