@@ -28,9 +28,6 @@ func (c *Client) addClaim(request *protocol.AcquireLeaseRequest) {
 // IsSuperseded reports whether c is known to get no further lease, because another Client has claimed its host.
 func (c *Client) IsSuperseded() bool { return c.isSuperseded.Load() }
 
-// KeepLease makes Close leave the lease with its locks and drafts, for another Client to adopt before it expires.
-func (c *Client) KeepLease() { c.keepsLease.Store(true) }
-
 // FetchInventory returns what earlier clients have left under held. It needs every shard unless held is new.
 func (c *Client) FetchInventory(ctx context.Context, held *Lease) (*protocol.Inventory, error) {
 	inventory := &protocol.Inventory{}

@@ -56,7 +56,7 @@ type Config struct {
 	SimulatedRoundTrip time.Duration
 	// AwaitHost, if not nil, precedes the replacement of an expired lease. It waits while a remote host is silent.
 	AwaitHost func(context.Context) error
-	// Claim, if not nil, adopts the lease that the host has through another Client.
+	// Claim, if not nil, adopts the lease that the host has through another Client. Close then leaves it for the next.
 	Claim *protocol.HostClaim
 }
 
@@ -92,7 +92,7 @@ type Client struct {
 	lease          atomic.Pointer[Lease]
 	renewalRequest chan struct{}
 
-	isSuperseded, keepsLease atomic.Bool
+	isSuperseded atomic.Bool
 
 	// expiryMutex is held while the observer records the expiry of a lease.
 	expiryMutex          sync.Mutex
@@ -184,7 +184,7 @@ func (c *Client) Close() {
 	c.tasks.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), CloseTimeout)
 	defer cancel()
-	if !c.keepsLease.Load() {
+	if c.config.Claim == nil {
 		_, _ = Call(ctx, c, mountrpc.ReleaseLease, c.lease.Load().Name())
 	}
 	c.reportUsedNames(ctx)

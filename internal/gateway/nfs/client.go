@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"log/slog"
@@ -160,7 +161,7 @@ func (c *compound) registerClient(arguments *nfsv4.ExchangeId4args) (found *clie
 		return nil, false, statusError(nfsv4.NFS4ERR_NOT_SAME)
 	}
 	if unconfirmed := s.findClientByOwner(owner, false); unconfirmed != nil {
-		s.removeClient(unconfirmed)
+		s.removeClient(unconfirmed, keptLease)
 	}
 	if len(s.clients) >= maxClientCount || c.ctx.Err() != nil {
 		return nil, false, errDelay
@@ -200,15 +201,24 @@ func (c *compound) confirmClient(added *client) error {
 		return statusError(nfsv4.NFS4ERR_STALE_CLIENTID)
 	}
 	if previous := s.findClientByOwner(added.owner, true); previous != nil {
-		s.removeClient(previous)
+		s.removeClient(previous, releasedLease)
 	}
 	added.isConfirmed = true
 	return nil
 }
 
-// removeClient ends the lease of c without publishing anything, so its committed drafts become conflict copies. It
-// requires s.mutex.
-func (s *Server) removeClient(c *client) {
+// leaseFate says what the removal of a client does with its lease.
+type leaseFate bool
+
+const (
+	// keptLease can be adopted until it expires.
+	keptLease leaseFate = false
+	// releasedLease frees the locks, and makes conflict copies of the committed drafts.
+	releasedLease leaseFate = true
+)
+
+// removeClient publishes nothing. It requires s.mutex.
+func (s *Server) removeClient(c *client, fate leaseFate) {
 	if s.clients[c.id] != c {
 		return
 	}
@@ -219,20 +229,18 @@ func (s *Server) removeClient(c *client) {
 	s.tasks.Go(func() {
 		c.creationMutex.Lock()
 		defer c.creationMutex.Unlock()
-		if c.core != nil {
-			c.core.Close()
-			c.router.Close()
-			clientGauge.Dec()
+		if c.core == nil {
+			return
+		}
+		defer clientGauge.Dec()
+		defer c.router.Close()
+		c.core.Close()
+		if fate == releasedLease {
+			ctx, cancel := context.WithTimeout(context.Background(), remote.CloseTimeout)
+			defer cancel()
+			c.sendRelease(ctx, c.remote.GetLease())
 		}
 	})
-}
-
-// detachClient is removeClient that leaves the lease for the next takeover. It requires s.mutex.
-func (s *Server) detachClient(c *client) {
-	if c.isConfirmed {
-		c.remote.KeepLease()
-	}
-	s.removeClient(c)
 }
 
 func (c *compound) destroyClient(id uint64) error {
@@ -246,6 +254,6 @@ func (c *compound) destroyClient(id uint64) error {
 	if hasState || len(found.sessions) > 0 {
 		return statusError(nfsv4.NFS4ERR_CLIENTID_BUSY)
 	}
-	c.server.removeClient(found)
+	c.server.removeClient(found, releasedLease)
 	return nil
 }

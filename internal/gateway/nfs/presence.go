@@ -63,17 +63,19 @@ func (c *client) awaitPresence(ctx context.Context) error {
 	}
 }
 
-// watchClients runs until ctx ends, and then detaches every client.
+// watchClients runs until ctx ends, and then removes every client.
 func (s *Server) watchClients(ctx context.Context) {
 	clock.Repeat(ctx, presenceTick, func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		for _, c := range s.clients {
+			fate := keptLease
 			if c.isConfirmed {
 				c.router.OfferTopology(s.Router.Topology())
+				fate = releasedLease
 			}
 			if !c.countSilence() {
-				s.removeClient(c)
+				s.removeClient(c, fate)
 			}
 		}
 		return true
@@ -81,7 +83,7 @@ func (s *Server) watchClients(ctx context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, c := range s.clients {
-		s.detachClient(c)
+		s.removeClient(c, keptLease)
 	}
 }
 
@@ -123,6 +125,10 @@ func (c *client) endLease() {
 
 func (c *client) releaseLease(held *remote.Lease) {
 	c.remote.NoteFencing(held, remote.ErrFenced)
-	// After an error the lease expires by itself, since the core no longer renews it.
-	_, _ = remote.Call(c.remote.NewCallContext(), c.remote, mountrpc.ReleaseLease, held.Name())
+	c.sendRelease(c.remote.NewCallContext(), held)
+}
+
+// sendRelease ends a lease that the core no longer renews. After an error it expires by itself.
+func (c *client) sendRelease(ctx context.Context, held *remote.Lease) {
+	_, _ = remote.Call(ctx, c.remote, mountrpc.ReleaseLease, held.Name())
 }

@@ -46,6 +46,8 @@ const (
 
 	// callTimeout is how long an operation waits for the gateways, as on a mount.
 	callTimeout = time.Minute
+	// connectTimeout keeps a gateway that was cut off from claiming a host long after that has moved on.
+	connectTimeout = 5 * time.Second
 	// cacheBytesPerClient serves read-ahead. The gateway and the client both have larger caches.
 	cacheBytesPerClient = 16 << 20
 )
@@ -166,9 +168,9 @@ func (s *Server) logError(message, peer string, err error) {
 
 // connectHost gives c its core, which acts as a host with the limits of the export.
 func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) (err error) {
-	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	c.clusterID, err = s.AwaitClusterID(callCtx)
+	c.clusterID, err = s.AwaitClusterID(connectCtx)
 	if err != nil {
 		return err
 	}
@@ -189,14 +191,13 @@ func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) 
 	config.Claim = &protocol.HostClaim{
 		Key: xxhash.Sum64String(c.owner.name), Boot: binary.BigEndian.Uint64(c.verifier[:]), Claimant: c.instanceID,
 	}
-	core, err := session.Connect(ctx, router, mux, config, frontEnd{})
+	core, err := session.Connect(connectCtx, router, mux, config, frontEnd{})
 	if err != nil {
 		router.Close()
 		return err
 	}
-	inventory, err := fetchTakeover(callCtx, core.Remote(), hasContinued)
+	inventory, err := fetchTakeover(core.Remote().NewCallContext(), core.Remote(), hasContinued)
 	if err != nil {
-		core.Remote().KeepLease()
 		core.Close()
 		router.Close()
 		return err

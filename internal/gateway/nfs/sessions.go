@@ -61,7 +61,7 @@ func (c *compound) createSession(arguments *nfsv4.CreateSession4args) error {
 	case owner.core != nil && c.conn.hasUnknownSession.Load(): // The host has been at another gateway meanwhile.
 		c.server.mutex.Lock()
 		defer c.server.mutex.Unlock()
-		c.server.detachClient(owner)
+		c.server.removeClient(owner, keptLease)
 		return statusError(nfsv4.NFS4ERR_STALE_CLIENTID)
 	case arguments.CsaSequence != owner.creationSequence+1:
 		return statusError(nfsv4.NFS4ERR_SEQ_MISORDERED)
