@@ -3,6 +3,7 @@ package nfs
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -52,6 +53,7 @@ func TestTakeoverKeepsLocksAndDrafts(t *testing.T) {
 			f.cluster.Gateways[0].Kill()
 		case "stopped":
 			require.NoError(t, f.cluster.Gateways[0].Restart(t.Context()))
+			f.waitForHealthyNodes() // A restarted replica votes only once it is proven current.
 			f.cluster.Gateways[1].Stop()
 		}
 		writer.SetTarget(f.cluster.Info.NFSAddresses[move.targetIndex])
@@ -118,15 +120,7 @@ func TestTakeoverFinishesAnInterruptedCloseAndFencesTheEarlierGateway(t *testing
 	f.writeFile("report", "previous")
 	f.writeFile("kept", "content")
 	ctx, owner := t.Context(), nfsv4.ClientOwner4{CoOwnerid: []byte(f.name)}
-	var conns [2]*nfsclient.Conn
-	for index := range conns {
-		conn, err := nfsclient.Dial(ctx, f.cluster.Info.NFSAddresses[index])
-		require.NoError(t, err)
-		defer conn.Close()
-		conns[index] = conn
-	}
-	earlier, err := conns[0].CreateSession(ctx, owner)
-	require.NoError(t, err)
+	earlier := f.moveClient(nil, owner, 0)
 	directory := f.lookupPath(earlier, f.name)
 	file, err := earlier.OpenFile(ctx, directory, makeOpen("report", nfsv4.OPEN4_SHARE_ACCESS_BOTH))
 	require.NoError(t, err)
@@ -136,10 +130,7 @@ func TestTakeoverFinishesAnInterruptedCloseAndFencesTheEarlierGateway(t *testing
 	require.NoError(t, err)
 	require.NoError(t, file.WriteBytes(ctx, []byte("PREV"), 0))
 
-	_, err = conns[1].Send(ctx, earlier.TakeSlot())
-	requireStatus(t, nfsv4.NFS4ERR_BADSESSION, err)
-	later, err := conns[1].CreateSession(ctx, owner)
-	require.NoError(t, err)
+	later := f.moveClient(earlier, owner, 1)
 	local := f.openFile("report")
 	require.ErrorIs(t, setRangeLock(local, unix.F_WRLCK, 0, 0), unix.EAGAIN)
 
@@ -154,4 +145,54 @@ func TestTakeoverFinishesAnInterruptedCloseAndFencesTheEarlierGateway(t *testing
 	f.requireContent("report", "PREVious")
 	f.requireContent("kept", "content")
 	require.Empty(t, f.listConflictCopies())
+}
+
+func TestRemovalAndRenameWhoseReplyWasLostSucceedOnce(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, os.Mkdir(f.getPath("target"), 0o777))
+	ctx, owner := t.Context(), nfsv4.ClientOwner4{CoOwnerid: []byte(f.name)}
+	client := f.moveClient(nil, owner, 0)
+	directory, target := f.lookupPath(client, f.name), f.lookupPath(client, f.name+"/target")
+	rename := &nfsv4.NfsArgop4_OP_RENAME{Oprename: nfsv4.Rename4args{Oldname: "source", Newname: "renamed"}}
+	for index, request := range [][]nfsv4.NfsArgop4{
+		{nfsclient.PutHandle(directory), makeRemoval("source")},
+		{nfsclient.PutHandle(directory), &nfsv4.NfsArgop4_OP_SAVEFH{}, nfsclient.PutHandle(target), rename},
+	} {
+		f.writeFile("source", "content")
+		_, err := client.Call(ctx, request...)
+		require.NoError(t, err)
+		client = f.moveClient(client, owner, index+1)
+		_, err = client.Call(ctx, &nfsv4.NfsArgop4_OP_RECLAIM_COMPLETE{})
+		require.NoError(t, err)
+		_, err = client.Call(ctx, nfsclient.PutHandle(directory), makeRemoval("absent"))
+		requireStatus(t, nfsv4.NFS4ERR_NOENT, err)
+		_, err = client.Call(ctx, request...)
+		require.NoError(t, err)
+		_, err = client.Call(ctx, request...)
+		requireStatus(t, nfsv4.NFS4ERR_NOENT, err)
+	}
+	f.requireContent("target/renamed", "content")
+}
+
+// moveClient connects owner to a gateway as Linux does, which first tries the session of earlier, unless that is nil.
+func (f *fixture) moveClient(earlier *nfsclient.Client, owner nfsv4.ClientOwner4, gatewayIndex int) *nfsclient.Client {
+	f.Helper()
+	conn, err := nfsclient.Dial(f.Context(), f.cluster.Info.NFSAddresses[gatewayIndex])
+	require.NoError(f, err)
+	f.Cleanup(conn.Close)
+	if earlier != nil {
+		_, err = conn.Send(f.Context(), earlier.TakeSlot())
+		requireStatus(f, nfsv4.NFS4ERR_BADSESSION, err)
+	}
+	client, err := conn.CreateSession(f.Context(), owner)
+	require.NoError(f, err)
+	return client
+}
+
+func (f *fixture) waitForHealthyNodes() {
+	f.Helper()
+	command := exec.CommandContext(f.Context(), f.cluster.Config.Binary, "node", "wait", "--cluster",
+		f.cluster.InfoPath())
+	output, err := command.CombinedOutput()
+	require.NoError(f, err, "%s", output)
 }

@@ -1,6 +1,10 @@
 package protocol
 
 import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
@@ -47,6 +51,19 @@ type Inventory struct {
 	Drafts       []Draft
 	// More means that further drafts follow.
 	More bool
+	// NameChanges has the DigestNameChange of each removal and rename that is the last request of its slot.
+	NameChanges []uint64
+}
+
+// DigestNameChange identifies the rename of source to target, or its removal if target is zero.
+func DigestNameChange(source, target model.Location) uint64 {
+	var storage [128]byte
+	encoded := storage[:0]
+	for _, location := range [...]model.Location{source, target} {
+		encoded = append(append(binary.BigEndian.AppendUint64(encoded, uint64(location.Directory)), location.Name...),
+			0)
+	}
+	return xxhash.Sum64(encoded)
 }
 
 // HeldLock is one range of one owner.

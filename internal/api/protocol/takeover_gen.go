@@ -256,8 +256,8 @@ func (z *HostClaim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Locks)))
 	for za0001 := range z.Locks {
 		// array header, size 2
@@ -296,6 +296,10 @@ func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Drafts[za0003].RenameCount)
 	}
 	o = msgp.AppendBool(o, z.More)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NameChanges)))
+	for za0004 := range z.NameChanges {
+		o = msgp.AppendUint64(o, z.NameChanges[za0004])
+	}
 	return
 }
 
@@ -457,6 +461,27 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NameChanges")
+			return
+		}
+		if cap(z.NameChanges) >= int(zb0008) {
+			z.NameChanges = (z.NameChanges)[:zb0008]
+		} else {
+			z.NameChanges = make([]uint64, zb0008)
+		}
+		for za0004 := range z.NameChanges {
+			z.NameChanges[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NameChanges", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -483,7 +508,7 @@ func (z *Inventory) Msgsize() (s int) {
 	for za0003 := range z.Drafts {
 		s += 1 + z.Drafts[za0003].Request.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.NameChanges) * (msgp.Uint64Size))
 	return
 }
 

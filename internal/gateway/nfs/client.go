@@ -63,7 +63,8 @@ type client struct {
 	sessions    []*protocolSession
 
 	// takeover is nil once the client has finished its reclaims.
-	takeover atomic.Pointer[takeover]
+	takeover        atomic.Pointer[takeover]
+	lastNameChanges lastNameChanges
 
 	directories *boundedMap[model.InodeID, knownDirectory]
 	// longNames has the names that do not fit their file handles.

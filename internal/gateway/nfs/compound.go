@@ -274,9 +274,9 @@ func (c *compound) dispatchFileOperation(operation nfsv4.NfsArgop4) error {
 	case *nfsv4.NfsArgop4_OP_CREATE:
 		return c.createEntry(&operation.Opcreate)
 	case *nfsv4.NfsArgop4_OP_REMOVE:
-		return c.removeEntry(operation.Opremove.Target)
+		return c.acceptRepeatedRemoval(operation.Opremove.Target, c.removeEntry(operation.Opremove.Target))
 	case *nfsv4.NfsArgop4_OP_RENAME:
-		return c.renameEntry(&operation.Oprename)
+		return c.acceptRepeatedRename(&operation.Oprename, c.renameEntry(&operation.Oprename))
 	case *nfsv4.NfsArgop4_OP_LINK:
 		return c.linkFile(operation.Oplink.Newname)
 	}

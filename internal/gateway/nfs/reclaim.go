@@ -37,6 +37,9 @@ func (c *compound) completeReclaim(isForOneFileSystem bool) error {
 	if err != nil {
 		c.server.logError("the takeover of an NFS client is incomplete", c.client.hostName, err)
 	}
+	if t.hasContinued.Load() {
+		c.client.lastNameChanges.setDigests(t.nameChanges)
+	}
 	if isTimeout(err) { // Nothing else would end the locks and the drafts that remain.
 		c.client.releaseLease(t.lease)
 	}

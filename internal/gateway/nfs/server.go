@@ -42,7 +42,9 @@ const (
 	// maxRefusedConnectionCount bounds those of unlisted addresses, which last for refusalTimeout.
 	maxRefusedConnectionCount = 16
 	refusalTimeout            = 2 * time.Second
-	acceptRetryDelay          = 100 * time.Millisecond
+	// drainTimeout bounds the delay of a shutdown by requests that wait.
+	drainTimeout     = 4 * time.Second
+	acceptRetryDelay = 100 * time.Millisecond
 
 	// callTimeout is how long an operation waits for the gateways, as on a mount.
 	callTimeout = time.Minute
@@ -106,7 +108,15 @@ func NewServer(config Config, gateway Gateway) (*Server, error) {
 func (s *Server) Run(ctx context.Context) {
 	defer s.tasks.Wait()
 	defer context.AfterFunc(ctx, func() { s.listener.Close() })()
-	s.tasks.Go(func() { s.watchClients(ctx) })
+	// The requests in progress get their replies first, since another gateway could not always tell them from new ones.
+	var connections sync.WaitGroup
+	clientCtx, removeClients := context.WithCancel(context.WithoutCancel(ctx))
+	defer removeClients()
+	defer func() {
+		defer time.AfterFunc(drainTimeout, removeClients).Stop()
+		connections.Wait()
+	}()
+	s.tasks.Go(func() { s.watchClients(clientCtx) })
 	acceptedTokens := make(chan struct{}, maxConnectionCount)
 	refusedTokens := make(chan struct{}, maxRefusedConnectionCount)
 	for ctx.Err() == nil {
@@ -126,8 +136,8 @@ func (s *Server) Run(ctx context.Context) {
 		}
 		select {
 		case tokens <- struct{}{}:
-			s.tasks.Go(func() {
-				defer context.AfterFunc(ctx, func() { socket.Close() })()
+			connections.Go(func() {
+				defer context.AfterFunc(ctx, func() { beginDrain(socket) })()
 				s.serveConnection(ctx, conn)
 				<-tokens
 			})
@@ -135,6 +145,12 @@ func (s *Server) Run(ctx context.Context) {
 			socket.Close()
 		}
 	}
+}
+
+// beginDrain ends the reads of socket, and its writes before the removal of its client can fail a request.
+func beginDrain(socket net.Conn) {
+	_ = socket.SetReadDeadline(time.Now()) // It fails only if the socket is closed.
+	time.AfterFunc(drainTimeout/2, func() { socket.Close() })
 }
 
 func (s *Server) serveConnection(ctx context.Context, conn *connection) {

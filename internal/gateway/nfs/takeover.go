@@ -31,6 +31,7 @@ type takeover struct {
 	// hasContinued means that the host has shown state of another gateway. Otherwise it has mounted afresh.
 	hasContinued atomic.Bool
 	locks        map[model.InodeID][]protocol.HeldLock
+	nameChanges  []uint64
 
 	mutex sync.Mutex
 	// drafts and creations have what no open has taken. refusedDrafts belong to opens that could not be continued.
@@ -49,6 +50,7 @@ func fetchTakeover(ctx context.Context, transport *remote.Client, hasContinued b
 	if t.lease.IsFenced() {
 		return t, nil
 	}
+	t.nameChanges = inventory.NameChanges
 	for _, held := range inventory.Locks {
 		t.locks[held.File.Inode] = append(t.locks[held.File.Inode], held)
 	}

@@ -54,12 +54,13 @@ func (c *Conn) IsClosed() bool {
 	}
 }
 
-// Serve answers calls until the socket fails or is closed, and returns the cause once their handlers have ended.
+// Serve answers calls until a read fails. It then lets the running handlers reply, closes the socket and returns the
+// cause.
 func (c *Conn) Serve(program *Program) error {
 	var workers sync.WaitGroup
+	defer c.socket.Close()
 	defer workers.Wait()
 	defer close(c.done)
-	defer c.socket.Close()
 	// A worker outlives its call, because a new goroutine would have to grow its stack again.
 	calls, workerCount := make(chan *Buffer), 0
 	defer close(calls)

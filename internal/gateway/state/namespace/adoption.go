@@ -177,6 +177,23 @@ func addLocksAndNames(reader kv.Reader, epoch model.LeaseEpoch, inventory *proto
 				protocol.CreatedFile{File: file, IsExclusive: entry.isExclusiveName()})
 		}
 	}
+	kv.ScanPrefix(reader, kv.MakeKey(tableSlot, uint64(epoch)), func(_, value []byte) bool {
+		result := kv.DecodeRecord[Result](value)
+		if result.NameChange != 0 && result.Code == status.OK && result.Step != StepRetry {
+			inventory.NameChanges = append(inventory.NameChanges, result.NameChange)
+		}
+		return true
+	})
+}
+
+func digestNameChange(command Mutation) uint64 {
+	switch command := command.(type) {
+	case *RemoveCommand:
+		return protocol.DigestNameChange(command.Request.Location, model.Location{})
+	case *RenameCommand:
+		return protocol.DigestNameChange(command.Request.Source, command.Request.Target)
+	}
+	return 0
 }
 
 // describe separates the changes of d from their base again.
