@@ -1,37 +1,37 @@
 # The FUSE adapter of the new client core
 
-**Problem.** The old mount keeps the contract's rules, the kernel's constraints and the inspection of callers in the same
-four packages (`mount/client`, `filestate`, `process`, `fusefs`), so no other front end can reuse the rules. It also
-reads `/proc` at most lookups, reads its callers' memory and changes their resource limits.
+**Problem.** The old mount kept the contract's rules, the kernel's constraints and the inspection of callers in the same
+four packages, so no other front end could reuse the rules. It also read `/proc` at most lookups, read its callers' memory
+and changed their resource limits.
 
-**State.** `duplexfs mount --new-core` (hidden) runs the new mount, which imports none of those four packages.
-`DUPLEXFS_MOUNT_NEW_CORE=true` selects it for `go test`, `dev`, `verify` and `bench`. `test/run-new-core` runs the part
-of the suite that CI has, and `--all` the rest. **It misses both targets:** 12,000 lines, and the CPU of 02de6a0.
+**State.** The new mount is the only one. **It misses the target of 12,000 lines.** Its CPU is in
+[the request loop](request-loop.md) and [cached entries](cached-directory-entries.md).
 
 ## Design
 
 | Package | Owns | Lines without tests |
 |---|---|---|
-| `client/remote` | The lease, deadlines, routing, caches and chunks, moved from `mount/client` | 3,700 |
-| `client/session`, `handle`, `reads` | The contract's rules | 8,200 |
-| `mount/caller` | Every read of `/proc`, and the lock registry in `/run` (500) | 1,500 |
-| `mount/fuseserver` | What the kernel forces | 5,300 |
-| `mount/fusedev` | The device and its request loop, shared with the old mount | 1,400 |
+| `client/remote` | The lease, deadlines, routing, caches and chunks | 3,900 |
+| `client/session`, `handle`, `reads` | The contract's rules | 8,900 |
+| `mount/caller` | Every read of `/proc`, and the lock registry in `/run` (500) | 1,600 |
+| `mount/fuseserver` | What the kernel forces | 5,800 |
+| `mount/fusedev` | The device and its request loop | 1,500 |
 
-That is 20,100 lines. The four old packages have 19,500 without `fusedev`.
+That is 21,700 lines. The four old packages had 19,500 without `fusedev`.
 
 - **A kernel inode (node) for each handle.** An open that meets a node in use fails with `ESTALE`, and the kernel's one
   retry looks up a new node. With `--shared-opens`, it leads to the node of the shared handle instead.
 - **A bounded table of threads** connects a lookup with the open that follows it, and a retry with its cause.
 - **`/proc`.** A file's lookup reads `/proc/TID/syscall` at most once. A directory's reads nothing, except when an
   uncached name turns out to be a directory. The time of a directory is fetched at the first `GETATTR` after `OPENDIR`.
-  `/proc/PID/maps` is read in one case: an open without a lookup of a node that shows an outdated handle.
+  `/proc/PID/maps` is read in two cases: an open without a lookup of a node that shows an outdated handle, and a read
+  that fills the page cache of an `O_SYNC` handle while another thread has taken a lock under which it has used it before.
 - **Killed writers** are watched with a pidfd each, which later requests poll. No goroutine waits.
 - **Fencing** follows ancestry. An orphan counts if it started after the open, shares the opener's control group, and
   has a foreign session or is in the job of an opener that may have forked. So a younger process of the holder's job
   can get `EIO` although it is no descendant. The old mount's mark in a resource limit told them apart.
-- **For kernel-cached entries:** `fillEntry` writes every entry's timeout, and every change of a name goes through
-  `runAtName`, where the ancestors can be checked. Neither is done yet.
+- **A create at the new name of a moved directory** gets `EEXIST` from its lookup, because the kernel does not retry its
+  `ESTALE`. The call's path shows that the name is its last. The old mount matched kernel stacks for that.
 
 ## Options rejected
 
@@ -44,7 +44,7 @@ That is 20,100 lines. The four old packages have 19,500 without `fusedev`.
 | Compare a stale mapping only with the last process that synchronized | Tried: LMDB lost 1 of 300 commits. Now a set |
 | Fence the opener's whole job | Tried: fenced the siblings of a process that never forked |
 | Index only the read-only nodes that have pages | Tried: `SIGBUS` on appended bytes, since a fault beyond the size sends no request |
-| Drop `default_permissions` | Not tried. It belongs with cached entries |
+| Drop `default_permissions` | [Rejected](cached-directory-entries.md): some calls would go unchecked |
 
 ## Where the adapter's lines are
 
@@ -61,10 +61,10 @@ serves a rule of the contract or documented behaviour, so deleting one is a chan
 | `killed_writers` | 150 | A killed writer publishes nothing |
 | `queued_calls`, `listing_memory` | 90 | One timeout for calls that the kernel queues; bounded listings |
 
-## CPU
+## CPU before any tuning
 
 The mounts' CPU in µs for each operation of `bench`'s claims workload: 4 hosts, 1 gateway, 1 store, about 300 operations
-a second for 30 s. The three clusters of a seed ran at once on four cores of a heavily loaded machine. Nothing is tuned.
+a second for 30 s. The three clusters of a seed ran at once on four cores of a heavily loaded machine.
 
 | Mount | Seed 2 | Seed 3 | Seed 4 |
 |---|---|---|---|
@@ -76,29 +76,15 @@ That is 19% below the old mount and 28% above 02de6a0, whose kernel cached direc
 15,501 `LOOKUP` and 3,258 `GETATTR` requests against its 8,015 and 2,357, 87,000 calls of `clock_gettime` against
 42,000, and 1,039 of `openat` against 102.
 
-## Tests that fail on the new mount
+## Outside suites
 
-The suite ran in parts on several commits, never whole on one. Run `test/run-new-core --all` first.
+pjdfstest passes 6,870 of 8,798, the same number as on the old mount. fsx passes 20,000 operations with seeds 1 to 3.
 
-These check a heuristic that the contract no longer has. Change or delete them with the old mount.
+## Open
 
-| Test | It needs |
-|---|---|
-| `TestDirectoryTimesShowAnotherHostsChangeAtOnceAndThenStay`, `TestDirectoryTimesAreCurrentThroughAnOlderDescriptor` | `/proc` at a directory's lookup. The contract allows a time to be 2 s old |
-| `TestCreateAtAMovedDirectoryReturnsEEXISTDuringRenames` | The caller's kernel stack. The create gets `ESTALE` |
-| `TestSynchronousReadAdvancesOnlyForALockHolderThatUsesPages/late_mapping` | `/proc/PID/maps` at a lock |
-| `TestSharedOpens/handles/bind-mount` in `test/programs` | A reader that is isolated from a writer of its revision under `--shared-opens` |
+`TestSaveAfterMoveToDirectoryThatVanishedBecomesConflictCopy` failed once under load: `close` succeeded, and one of four
+conflict copies was not in the bucket after 60 s. The cause is unknown, and it may be a lost save.
+It then passed 25 of 25 runs on each mount, and a delay of 3 or 12 s before the write did not reproduce it.
 
 Without a test: after a lock on another file, the first use of a *writable* handle's mapping beyond the old end gets
-`SIGBUS`, on both mounts. So can a read-only one that is idle in a process with more than 32 read-only handles.
-
-Not run on the new mount: pjdfstest, fsx, the race detector, and a mount by a user other than root. `verify` ran 4 seeds
-of 45 s. Seed 9001 failed on a copy that was kept twice after a backup's rename, which `verify` has since come to accept.
-
-## To make it the default
-
-1. Fix or remove the tests above.
-2. `cmd/duplexfs/mount.go` parses its flags into `client.Config` and `fusefs.Options`, and `mount_session.go` converts
-   them. Parse into the new types. `path_argument.go` needs `fuseserver.ReadAddress`. No other file imports the four.
-3. Delete the four packages, `--new-core`, `devcluster.NewCoreVariable` and `test/run-new-core`; rename `fuseserver`.
-4. `registerMetrics` in `client/remote` unregisters the old mount's counters of the same names. Use `promauto`.
+`SIGBUS`, as on the old mount. So can a read-only one that is idle in a process with more than 32 read-only handles.

@@ -1,5 +1,5 @@
 // Package fusedev owns one connection to the kernel's FUSE driver: mounting, the request loop and
-// notifications. go-fuse decodes the requests.
+// notifications. go-fuse decodes all but the most frequent requests.
 //
 // It replaces go-fuse's own loop, which blocks one thread per reader and so cannot order a RELEASE
 // before the next request, and which cannot expire a directory entry without unhashing it.

@@ -3,8 +3,8 @@
 //
 // The kernel keeps one size and one page cache for each node, and each handle reads its own snapshot, so a node shows
 // one handle. An open that finds its node showing another fails with ESTALE, and the kernel's one retry gets a new
-// node of the same file. Each name is looked up at each use. A directory's attributes stay in the kernel for the rest
-// of its lease.
+// node of the same file. A file's name is looked up at each use. A directory's entry and attributes stay in the kernel
+// for the rest of its lease.
 //
 // One mutex guards all nodes. It is never held during a call to a gateway, or a notification that can block.
 package fuseserver

@@ -11,7 +11,7 @@ import (
 )
 
 // A mount sleeps between requests, so each finds the TLB empty, and a miss is dear in a virtual machine. A heap in huge
-// pages saves 7% of its CPU for 4 MiB. See journal/decisions/request-loop.md.
+// pages saves 3 to 7% of its CPU for 5 MiB. See journal/decisions/request-loop.md.
 
 const (
 	hugePageBytes = 2 << 20
