@@ -92,8 +92,10 @@ CI runs seeds 0 to 299. Each row is one run of new seeds on the model of its tim
 | 5,000 to 6,999 | 5 | Writes to a removed file lost to a truncation once that was exported. A truncation at a descendant's exit reached no ancestor. An unlock saved writes before the truncation that had removed them | 2 |
 | 7,000 to 8,499 | 1 | A descendant's later truncation did not decide the size | 0 |
 | 300 to 1,799, unrestricted | 2 | The conflict copy of a mapped store had pages of a newer revision | 1, in the invariants |
+| 8,500 to 9,999 | 3 | Not settled: seeds 8614, 8885 and 9715 still fail | |
 
-Each failure has been fixed or left open, but no run of new seeds was free of failures, so more remain.
+No run of new seeds was free of failures. In 8614, `fsync` returns `EIO` for another handle's edit that preceded a lock. In the other two a read has the local file system's result,
+and the model expects the older revision. None of the three loses a write.
 
 Seeds 77 and 379 were rules of the old mount in the model, which now predicts the contract's: a truncation that loses fails, and a dirty handle advances only across saves that would merge.
 
@@ -109,5 +111,5 @@ and 496, 532 and 671 µs after, with 130 and 124 allocations. The noise is as la
 ## Open
 
 - State is plain data behind one mutex, but has pointers, timers and channels. Nothing serializes it yet.
-- `client/` and `mount/` have over 21,000 lines, against a target of 12,000. Each mechanism above has tests of the contract or of documented behaviour, so less code needs a smaller contract.
+- `client/` and `mount/` have over 22,000 lines, against a target of 12,000. Each mechanism above has tests of the contract or of documented behaviour, so less code needs a smaller contract.
 - A save names a lock file as its guard only if the lock is still held at the save. The old mount also counts one that was held at the first write.
