@@ -71,6 +71,9 @@ func (c *call) addContent(ctx context.Context, request *protocol.LockRequest, re
 	return &result.Reply, nil
 }
 
+// holderUrgency covers a short edit by the next holder of a contended lock, for which the other waiters wait.
+const holderUrgency = 25 * time.Millisecond
+
 func (c *call) awaitLock(ctx context.Context, request *protocol.LockRequest) (*protocol.FileReply, error) {
 	timeoutCtx, cancel := context.WithTimeout(ctx, awaitTimeout)
 	defer cancel()
@@ -94,6 +97,7 @@ func (c *call) awaitLock(ctx context.Context, request *protocol.LockRequest) (*p
 	if err := c.checkGrantPrefix(ctx, command); err != nil {
 		return nil, err
 	}
+	c.conn.Expedite(holderUrgency)
 	return c.addContent(ctx, request, grant.reply)
 }
 

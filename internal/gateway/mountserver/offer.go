@@ -115,6 +115,7 @@ func (s *Server) previewSave(
 func (s *Server) offerLock(ctx context.Context, waiter *rpc.Conn, offer *protocol.LockOffer) {
 	ctx, cancel := context.WithTimeout(ctx, shortcutTimeout)
 	defer cancel()
+	waiter.Expedite(holderUrgency)
 	s.inlineContent(ctx, &offer.Grant.Snapshot)
 	_, _ = mountrpc.OfferLock.Call(ctx, waiter, offer)
 }

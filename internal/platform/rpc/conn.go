@@ -47,7 +47,9 @@ type Conn struct {
 	isMostlyIdle bool
 
 	silentTicks atomic.Int32
-	droppedBy   atomic.Pointer[Partition]
+	// polled is nil unless a poller reads the connection.
+	polled    atomic.Pointer[polledConn]
+	droppedBy atomic.Pointer[Partition]
 	// lastClockTime is the reading in a clock frame that has been queued.
 	lastClockTime atomic.Int64
 

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -23,7 +24,7 @@ const (
 	// stallInterval is the period of the watchdog, which replaces a poller that it finds twice in one task.
 	stallInterval = 2 * time.Millisecond
 	// inlineBudget is the time after which the remaining requests of a batch go to workers, and so to other cores.
-	inlineBudget = 500 * time.Microsecond
+	inlineBudget = 2 * time.Millisecond
 	// pacingInterval is the least time between two polls while pacedConnCount connections are active within
 	// activityWindow. Fewer hosts can be waiting for each reply before their next request, so they are never delayed.
 	pacingInterval = 350 * time.Microsecond
@@ -34,9 +35,10 @@ const (
 )
 
 type poller struct {
-	epoll, stopEvent int
-	goroutines       *workqueue.Pool[struct{}]
-	stopped          chan struct{}
+	// urgentEpoll has the connections whose input ends the pause of a paced poller.
+	epoll, urgentEpoll, stopEvent int
+	goroutines                    *workqueue.Pool[struct{}]
+	stopped                       chan struct{}
 	// sequence is odd during a task. Whoever makes it even again is the poller.
 	sequence       atomic.Uint64
 	isWatched      atomic.Bool
@@ -80,18 +82,15 @@ func (t pollerTask) leavePoller() {
 
 func startPoller() (*poller, error) {
 	p := &poller{stopped: make(chan struct{}), watchdogSignal: make(chan struct{}, 1), conns: map[int32]*polledConn{}}
-	var err error
-	p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	var errs [4]error
+	p.epoll, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.urgentEpoll, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.stopEvent, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC)
+	errs[3] = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, p.stopEvent, &unix.EpollEvent{Events: unix.EPOLLIN})
+	err := cmp.Or(errs[:]...)
 	if err != nil {
-		return nil, fmt.Errorf("create an epoll instance: %w", err)
-	}
-	p.stopEvent, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
-	if err == nil {
-		err = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, p.stopEvent, &unix.EpollEvent{Events: unix.EPOLLIN})
-	}
-	if err != nil {
-		p.closeDescriptors()
-		return nil, fmt.Errorf("create the stop event of an epoll instance: %w", err)
+		p.closeDescriptors() // A failed call has returned -1.
+		return nil, fmt.Errorf("create the descriptors of the poller: %w", err)
 	}
 	p.goroutines = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkers, func(struct{}) { p.run() })
 	p.goroutines.Submit(struct{}{})
@@ -109,6 +108,7 @@ func (p *poller) stop() {
 
 func (p *poller) closeDescriptors() {
 	_ = unix.Close(p.epoll)
+	_ = unix.Close(p.urgentEpoll)
 	_ = unix.Close(p.stopEvent)
 }
 
@@ -137,7 +137,8 @@ func (p *poller) beginTask() pollerTask {
 func (p *poller) awaitEvents() {
 	p.requests, p.requestIndex = p.requests[:0], 0
 	if delay := pacingInterval - time.Since(p.pollTime); delay > 0 && p.activity.isPaced {
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(delay))), nil) // A timer of the runtime can be 1 ms late.
+		urgent := []unix.PollFd{{Fd: int32(p.urgentEpoll), Events: unix.POLLIN}}
+		_, _ = unix.Ppoll(urgent, new(unix.NsecToTimespec(int64(delay))), nil) // A runtime timer can be 1 ms late.
 	}
 	count, _ := unix.EpollWait(p.epoll, p.events[:], -1) // It fails only with EINTR.
 	p.ready, p.pollTime = p.events[:max(count, 0)], time.Now()
@@ -158,6 +159,7 @@ func (p *poller) readNextConn() (isPoller bool) {
 		return true
 	}
 	p.activity.recordInput(polled)
+	polled.expireUrgency()
 	if !polled.addEvent(event.Events) {
 		return true
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -106,4 +107,25 @@ func TestOnlyManyActiveConnectionsArePaced(t *testing.T) {
 	require.False(t, isPacedAfter(pacedConnCount-1, activityWindow))
 	require.True(t, isPacedAfter(pacedConnCount, activityWindow))
 	require.False(t, isPacedAfter(pacedConnCount, time.Second))
+}
+
+func TestExpeditedConnectionIsRegisteredUntilItsDurationEnds(t *testing.T) {
+	f, served := newFixture(t), make(chan *Conn, 1)
+	handle := func(_ context.Context, conn *Conn, _ *wire.Empty) (*wire.Empty, error) {
+		served <- conn
+		return nil, nil
+	}
+	Handle(f.server.Mux, inlineMethod, pki.RoleHost, handle)
+	host := f.dialServer(pki.RoleHost, "host")
+	require.NoError(t, checkEcho(t.Context(), host, "after the handshake"))
+	_, err := inlineMethod.Call(t.Context(), host, &wire.Empty{})
+	require.NoError(t, err)
+	conn := <-served
+	polled := conn.polled.Load()
+	for _, duration := range []time.Duration{time.Hour, 0} {
+		conn.Expedite(duration)
+		require.NoError(t, checkEcho(t.Context(), host, "input"))
+		err := polled.controlEpoll(polled.poller.urgentEpoll, unix.EPOLL_CTL_MOD, unix.EpollEvent{Events: unix.EPOLLIN})
+		require.Equal(t, duration > 0, err == nil, "%v", err)
+	}
 }
