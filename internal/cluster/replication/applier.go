@@ -210,7 +210,7 @@ func (a *applier) applyEntries(tasks []applyTask) {
 		a.appliedIndex.Store(task.index)
 		a.queuedBytes.Add(-task.byteCount)
 		for _, proposal := range task.proposals {
-			r.runtime.config.StateMachine.Publish(Position{r.group, task.term, task.index}, proposal.result)
+			r.runtime.config.StateMachine.Publish(Position{r.group, task.term, task.index}, proposal.priority, proposal.result)
 			close(proposal.done)
 		}
 	}

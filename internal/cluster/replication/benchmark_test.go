@@ -37,7 +37,7 @@ func (insertMachine) Apply(txn kv.Txn, _ Position, command []byte) any {
 
 func (insertMachine) Reveal(GroupID, any) {}
 
-func (insertMachine) Publish(Position, any) {}
+func (insertMachine) Publish(Position, Priority, any) {}
 
 func dialLoopback(target *runningNode, from NodeID) (net.Conn, error) {
 	if target == nil {

@@ -48,7 +48,7 @@ type StateMachine interface {
 	Reveal(group GroupID, result any)
 	// Publish runs on the leader, in log order, after the writes of Apply are visible and before
 	// the proposal completes.
-	Publish(position Position, result any)
+	Publish(position Position, priority Priority, result any)
 	// SetLeadership reports the start and the end of a term in which this node leads. The start
 	// follows the Apply of every command of earlier terms.
 	SetLeadership(group GroupID, term uint64, isLeader bool)

@@ -41,7 +41,7 @@ func (m *journalMachine) Apply(txn kv.Txn, _ Position, command []byte) any {
 
 func (*journalMachine) Reveal(GroupID, any) {}
 
-func (m *journalMachine) Publish(position Position, _ any) {
+func (m *journalMachine) Publish(position Position, _ Priority, _ any) {
 	assert.Equal(m.t, position.Term, m.getTerm(position.Group), "Publish outside an announced term")
 }
 

@@ -173,14 +173,14 @@ func (l *Leader) Subscribe(receive func(event any)) {
 	l.subscribers = append(slices.Clip(l.subscribers), receive)
 }
 
-func (l *Leader) publishEffects(txn *statemachine.Txn) {
+func (l *Leader) publishEffects(txn *statemachine.Txn, isUrgent bool) {
 	for _, signal := range txn.Signals {
 		l.signals.raise(signal)
 	}
-	l.publishEvents(txn.Events)
+	l.publishEvents(txn.Events, isUrgent)
 }
 
-func (l *Leader) publishEvents(events []any) {
+func (l *Leader) publishEvents(events []any, isUrgent bool) {
 	if len(events) == 0 {
 		return
 	}
@@ -190,7 +190,7 @@ func (l *Leader) publishEvents(events []any) {
 	for _, event := range events {
 		switch typed := event.(type) {
 		case statemachine.MessageQueued:
-			l.mailbox.enqueue(typed)
+			l.mailbox.enqueue(typed, isUrgent)
 		case statemachine.DirtySetChanged:
 			l.mailbox.requestDrain()
 		case statemachine.SuspensionChanged:

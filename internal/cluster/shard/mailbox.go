@@ -46,6 +46,8 @@ type outbox struct {
 	// needsRead is set when the state may hold undelivered messages that queue lacks.
 	needsRead bool
 	isSending bool
+	// isUrgent is the statemachine.Delivery.IsUrgent of queue.
+	isUrgent bool
 	// Invariant: the target has applied every message up to delivered, and trimmed <= delivered.
 	delivered, trimmed uint64
 }
@@ -129,11 +131,12 @@ func (m *mailbox) requestFlush() {
 	}
 }
 
-// enqueue does not block.
-func (m *mailbox) enqueue(message statemachine.MessageQueued) {
+// enqueue does not block. isUrgent is that of the command that has sent message.
+func (m *mailbox) enqueue(message statemachine.MessageQueued, isUrgent bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	box := m.getOutboxLocked(message.Target)
+	box.isUrgent = box.isUrgent || isUrgent && !message.Lazy
 	if box.needsRead = box.needsRead || box.queuedBytes > maxQueuedBytes; !box.needsRead {
 		box.queue = append(box.queue, message.Envelope)
 		box.queuedBytes += len(message.Envelope.Payload) + envelopeOverheadBytes
@@ -174,8 +177,8 @@ func (m *mailbox) startSenderLocked(box *outbox, isLazy bool) {
 func (m *mailbox) sendUntilEmpty(ctx context.Context, box *outbox, isLazy bool) {
 	for ; ; isLazy = false {
 		m.mutex.Lock()
-		envelopes, needsRead, delivered := box.queue, box.needsRead, box.delivered
-		box.queue, box.queuedBytes, box.needsRead = nil, 0, false
+		envelopes, needsRead, delivered, isUrgent := box.queue, box.needsRead, box.delivered, box.isUrgent
+		box.queue, box.queuedBytes, box.needsRead, box.isUrgent = nil, 0, false, false
 		if len(envelopes) == 0 && !needsRead {
 			box.isSending = false
 			m.mutex.Unlock()
@@ -183,7 +186,7 @@ func (m *mailbox) sendUntilEmpty(ctx context.Context, box *outbox, isLazy bool) 
 		}
 		m.mutex.Unlock()
 
-		delivery := &statemachine.Delivery{Source: m.leader.Shard, Envelopes: envelopes}
+		delivery := &statemachine.Delivery{Source: m.leader.Shard, Envelopes: envelopes, IsUrgent: isUrgent}
 		position := &statemachine.OutboxPosition{Target: box.target, Sequence: delivered}
 		var err error
 		if needsRead {

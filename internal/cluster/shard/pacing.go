@@ -33,7 +33,10 @@ func selectPriority(id statemachine.OperationID, request wire.Message) replicati
 			return isForegroundOperation(envelope.ID)
 		})
 	}
-	if isForeground {
+	switch {
+	case isForeground && isDelivery && delivery.IsUrgent:
+		return replication.PriorityUrgent
+	case isForeground:
 		return replication.PriorityForeground
 	}
 	return replication.PriorityBackground

@@ -81,12 +81,12 @@ func (m *stateMachine) Reveal(shard statemachine.ShardID, result any) {
 	if len(txn.ChangedScopes) > 0 {
 		leader.readLeases.recordChanges(txn.ChangedScopes)
 	}
-	leader.publishEvents(txn.EarlyEvents)
+	leader.publishEvents(txn.EarlyEvents, false)
 }
 
-func (m *stateMachine) Publish(position replication.Position, result any) {
+func (m *stateMachine) Publish(position replication.Position, priority replication.Priority, result any) {
 	if leader := m.leaders[position.Group].Load(); leader != nil {
-		leader.publishEffects(result.(*applyResult).txn)
+		leader.publishEffects(result.(*applyResult).txn, priority == replication.PriorityUrgent)
 	}
 }
 

@@ -17,6 +17,8 @@ type Envelope struct {
 type Delivery struct {
 	Source    ShardID
 	Envelopes []Envelope
+	// IsUrgent means that an urgent command has sent one of the messages. It affects only the pacing of the delivery.
+	IsUrgent bool
 }
 
 // OutboxPosition states that Target has applied the messages up to Sequence.

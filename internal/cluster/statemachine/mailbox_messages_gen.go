@@ -76,8 +76,8 @@ func (z *Deliveries) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Source))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Envelopes)))
 	for za0001 := range z.Envelopes {
@@ -87,6 +87,7 @@ func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsUrgent)
 	return
 }
 
@@ -132,6 +133,14 @@ func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUrgent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUrgent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -150,6 +159,7 @@ func (z *Delivery) Msgsize() (s int) {
 	for za0001 := range z.Envelopes {
 		s += z.Envelopes[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -97,7 +97,8 @@ func (s *Simulator) DeliverNext(link Link) {
 	source := s.States[link.Source]
 	sequence := kv.GetUint64(source, kv.MakeKey(tableTrimmed, uint64(link.Target))) + 1
 	envelope := kv.GetRecord[Envelope](source, kv.MakeKey(tableOutbox, uint64(link.Target), sequence))
-	s.Update(link.Target, func(txn *Txn) { _, _ = applyDelivery(txn, &Delivery{link.Source, []Envelope{*envelope}}) })
+	delivery := &Delivery{Source: link.Source, Envelopes: []Envelope{*envelope}}
+	s.Update(link.Target, func(txn *Txn) { _, _ = applyDelivery(txn, delivery) })
 	s.Update(link.Source, func(txn *Txn) { _, _ = trimOutbox(txn, &OutboxPosition{link.Target, sequence}) })
 }
 

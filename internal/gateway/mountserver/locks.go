@@ -75,6 +75,9 @@ func (c *call) addContent(ctx context.Context, request *protocol.LockRequest, re
 const holderUrgency = 25 * time.Millisecond
 
 func (c *call) awaitLock(ctx context.Context, request *protocol.LockRequest) (*protocol.FileReply, error) {
+	streak := c.streaks.getStreak(request.ID.Epoch)
+	streak.beginCall()
+	defer streak.endCall()
 	timeoutCtx, cancel := context.WithTimeout(ctx, awaitTimeout)
 	defer cancel()
 	waitCtx, endWait := context.WithCancelCause(timeoutCtx)

@@ -67,8 +67,9 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 		}
 	}
 	streak := c.streaks.getStreak(id.Epoch)
-	defer streak.endMutation()
-	m.isUrgent = streak.beginMutation(int64(clock.Now())) || c.delaysLockWaiter(m)
+	streak.beginCall()
+	defer streak.endCall()
+	m.isUrgent = streak.countMutation() || c.delaysLockWaiter(m)
 	for {
 		result, err := namespace.FollowRenames(ctx, origin, location, func(statemachine.ShardID) (*namespace.Result, error) {
 			return c.proposeMutation(ctx, m)

@@ -2,6 +2,7 @@ package mountserver
 
 import (
 	"sync/atomic"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/replication"
@@ -23,11 +24,13 @@ const (
 // streakTable has the streak of each lease, by its hash. A collision only makes more mutations urgent.
 type streakTable [1 << streakIndexBits]mutationStreak
 
-// mutationStreak counts the mutations of a host since its last pause of replication.ForegroundInterval.
+// mutationStreak counts the mutations of a host since its last pause of replication.ForegroundInterval. The wait for
+// a lock is no pause.
 type mutationStreak struct {
-	// activityTime is the clock.Now() at which a mutation last began or ended.
-	activityTime atomic.Int64
-	length       atomic.Int64
+	callCount atomic.Int32
+	length    atomic.Int32
+	// endTime is the clock.Now() at which a call last ended.
+	endTime atomic.Int64
 }
 
 func (t *streakTable) getStreak(epoch model.LeaseEpoch) *mutationStreak {
@@ -35,15 +38,22 @@ func (t *streakTable) getStreak(epoch model.LeaseEpoch) *mutationStreak {
 	return &t[uint64(epoch)*fibonacciMultiplier>>(64-streakIndexBits)]
 }
 
-// beginMutation reports whether the streak is too long for a delay. now is a clock.Now().
-func (s *mutationStreak) beginMutation(now int64) (isUrgent bool) {
-	if now-s.activityTime.Swap(now) > int64(replication.ForegroundInterval) {
+// beginCall precedes a mutation or a wait for a lock, and endCall follows it.
+func (s *mutationStreak) beginCall() {
+	if s.callCount.Add(1) == 1 && clock.Now()-time.Duration(s.endTime.Load()) > replication.ForegroundInterval {
 		s.length.Store(0)
 	}
-	return s.length.Add(1) > maxDelayedStreak
 }
 
-func (s *mutationStreak) endMutation() { s.activityTime.Store(int64(clock.Now())) }
+func (s *mutationStreak) endCall() {
+	s.endTime.Store(int64(clock.Now()))
+	s.callCount.Add(-1)
+}
+
+// countMutation follows beginCall, and reports whether the streak is too long for a delay.
+func (s *mutationStreak) countMutation() (isUrgent bool) {
+	return s.length.Load() > maxDelayedStreak || s.length.Add(1) > maxDelayedStreak
+}
 
 // delaysLockWaiter reports whether a waiter for a lock cannot proceed before the command of m has committed.
 func (c *call) delaysLockWaiter(m *mutation) (hasWaiter bool) {

@@ -2,7 +2,6 @@ package mountserver
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,12 +10,15 @@ import (
 
 func TestOnlyAStreakWithoutPausesBecomesUrgent(t *testing.T) {
 	var streak mutationStreak
-	now := time.Hour
 	for range 2 {
-		now += replication.ForegroundInterval + 1
+		streak.beginCall() // a wait for a lock
 		for index := range 2 * maxDelayedStreak {
-			now += time.Millisecond
-			require.Equal(t, index >= maxDelayedStreak, streak.beginMutation(int64(now)), "mutation %d", index)
+			streak.endTime.Add(-2 * int64(replication.ForegroundInterval))
+			streak.beginCall()
+			require.Equal(t, index >= maxDelayedStreak, streak.countMutation(), "mutation %d", index)
+			streak.endCall()
 		}
+		streak.endCall()
+		streak.endTime.Add(-2 * int64(replication.ForegroundInterval)) // a pause
 	}
 }
