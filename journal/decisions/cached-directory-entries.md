@@ -32,7 +32,10 @@ Without `default_permissions`, `fuse_permission` in `fs/fuse/dir.c` passes every
   up to one lease. After an expiry of 200 ms, that parent's entries are not cached for a minute.
 - **This host's own rename** holds the lock too, and the kernel keeps the timeout under the new name. So its recall
   skips the expiry, and the rename gets a lease on the new name before it returns: one more round trip, only if the
-  entry is cached. Meanwhile a walk through the entry sends a `GETATTR`, which fails with `ESTALE` if the directory has left.
+  entry is cached.
+- **A second guard** covers that rename, and a caller that applies its reply after the expiry. A recall also invalidates
+  the attributes, which no late reply undoes, so the next walk sends a `GETATTR`. If the directory has left, and the
+  caller is in a call with a path, that fails with `ESTALE`, and the kernel repeats the call without cached entries.
 - Strict and squashed hosts cache no entry: each component needs a check. Nor do kernels before 6.2.
 
 ## What failed
@@ -42,7 +45,6 @@ Without `default_permissions`, `fuse_permission` in `fs/fuse/dir.c` passes every
 
 ## Limits
 
-- A thread that does not run for 20 ms between a reply and its use can renew an entry after its expiry. Its attributes
-  stay invalid, so one more walk passes the old name, and that moves the entry.
-- While this host's own rename of a directory runs, a call that the mount cannot identify, or an open with `O_PATH`, can
-  still pass the old name.
+The second guard does not see an open of the directory itself with `O_PATH`, or a call that the mount cannot identify.
+Those can pass the old name for up to 1 s, during this host's own rename or after a thread has not run for 20 ms between
+a reply and its use.

@@ -57,17 +57,16 @@ func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.Att
 	header := &input.InHeader
 	s.mutex.Lock()
 	target, state := s.nodes[input.NodeId], s.threads.getState(getThread(header))
-	view, hasLookup, isEntryChanging := target.newView(), state.hasFound(target.id), target.entry.isChanging
+	view, hasLookup := target.newView(), state.hasFound(target.id)
 	// The open that follows a retried lookup needs the size of that lookup.
 	isCurrent := clock.Now()-target.kernel.replyTime <= fileAttributeTimeout || hasLookup && state.isRetrying()
 	s.mutex.Unlock()
 
 	stat, err := view.stat, error(nil)
 	switch {
-	case isEntryChanging && s.refusesWalk(view.id, getThread(header)):
-		return statusStale
 	case stat.Kind == model.KindDirectory:
-		if stat, err = s.getDirectoryStat(&view); err == nil {
+		stat, err = s.getDirectoryStat(&view, getThread(header))
+		if err == nil {
 			s.refreshEntryChangeTime(view.id)
 		}
 	case recordSizeProbe(header):

@@ -1,13 +1,13 @@
 package fuseserver
 
 import (
+	"errors"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/model"
-	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
@@ -24,6 +24,9 @@ const (
 	slowExpiryDuration      = 200 * time.Millisecond
 	contendedParentDuration = time.Minute
 )
+
+// errOutdatedEntry makes the kernel repeat a call without cached entries.
+var errOutdatedEntry = errors.New("the kernel can have used the entry of a directory that has left it")
 
 // cachedEntry describes the kernel's entry of a directory. Its times are on clock.Now.
 type cachedEntry struct {
@@ -174,19 +177,16 @@ func (s *server) expireChildEntries(directory model.InodeID) {
 	}
 }
 
-// refusesWalk reports whether a GETATTR of the directory node id must fail with ESTALE, after which the kernel repeats
-// the call without cached entries. That is so if the directory has left an entry that isChanging.
+// refusesWalk reports whether a request about the directory node id, which has left its location, must fail with
+// errOutdatedEntry. Its caller can have passed an entry that a recall has not expired, or that a late reply has
+// renewed. The recall has invalidated the attributes, so each walk through that entry makes such a request.
 func (s *server) refusesWalk(id uint64, thread caller.Thread) bool {
 	s.mutex.Lock()
-	directory := s.nodes[id]
-	ref := directory.getRef()
-	isInDoubt := directory.entry.mayBeValid() && !s.threads.getState(thread).isRetrying()
+	entry, state := s.nodes[id].entry, s.threads.getState(thread)
+	isInDoubt := entry.deadline != 0 && clock.Now() < entry.deadline+maxReplyDelay &&
+		(!state.isRetrying() || state.hasMissedName)
 	s.mutex.Unlock()
 	if !isInDoubt {
-		return false
-	}
-	stat, err := s.lookupStat(ref.Location)
-	if stat.Inode == ref.Inode || remote.IgnoreGone(err) != nil {
 		return false
 	}
 	call := thread.ReadCall()

@@ -9,6 +9,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -72,7 +73,7 @@ func (s *server) lookupStat(location model.Location) (model.Stat, error) {
 }
 
 // getDirectoryStat returns the last known attributes while the directory is pruned.
-func (s *server) getDirectoryStat(target *nodeView) (model.Stat, error) {
+func (s *server) getDirectoryStat(target *nodeView, thread caller.Thread) (model.Stat, error) {
 	var stat model.Stat
 	err := s.runQueuedCall(target.id, target.ref.Location, func() (err error) {
 		stat, err = s.lookupStat(target.ref.Location) // Only a lookup renews the lease.
@@ -80,6 +81,9 @@ func (s *server) getDirectoryStat(target *nodeView) (model.Stat, error) {
 	})
 	if stat.Inode == target.stat.Inode || s.convertError(err) == fuse.EIO {
 		return stat, err
+	}
+	if s.refusesWalk(target.id, thread) {
+		return stat, errOutdatedEntry
 	}
 	stat, err = s.followMovedDirectory(target)
 	if !status.Is(err, status.NotFound) && !isRootRefused(target.id, err) {

@@ -68,6 +68,7 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.recordFailedLookup(&request)
+		s.threads.getState(request.thread).hasMissedName = code == fuse.ENOENT
 		return code
 	case request.entry.Stat.Kind == model.KindDirectory:
 		return s.replyDirectory(&request, out)

@@ -172,7 +172,7 @@ func (s *server) convertError(err error) fuse.Status {
 		return fuse.Status(syscall.EDEADLK)
 	case errors.Is(err, errAccessDenied):
 		return fuse.EACCES
-	case errors.Is(err, errNeedsOtherNode):
+	case errors.Is(err, errNeedsOtherNode), errors.Is(err, errOutdatedEntry):
 		return statusStale
 	case errors.Is(err, errNotOwner):
 		return fuse.EPERM

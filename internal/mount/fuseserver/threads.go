@@ -26,6 +26,8 @@ const (
 type threadState struct {
 	// retryDeadline is on clock.Now. Until then the call counts as repeated, and must not get ESTALE again.
 	retryDeadline time.Duration
+	// hasMissedName means that the retry has got ENOENT, after which it resolves no more directories.
+	hasMissedName bool
 	// openFlags are those of the call if isOpening. /proc or the refused first attempt has shown them.
 	openFlags uint32
 	isOpening bool
@@ -68,12 +70,13 @@ func (t *threadState) isRetrying() bool { return t.retryDeadline != 0 && clock.N
 // requestRetry makes the kernel repeat an open with flags, whose lookup then returns a private node.
 func (t *threadState) requestRetry(flags uint32) fuse.Status {
 	t.retryDeadline, t.openFlags, t.isOpening = clock.Now()+retryLifetime, flags, true
+	t.hasMissedName = false
 	return statusStale
 }
 
 // expectRetry keeps the next requests from asking for a second retry, although the call may end without them.
 func (t *threadState) expectRetry() {
-	t.retryDeadline, t.isOpening = clock.Now()+maxReplyDelay, false
+	t.retryDeadline, t.isOpening, t.hasMissedName = clock.Now()+maxReplyDelay, false, false
 }
 
 // hasFound reports whether a request for the file node id can be part of a system call that has found it by name.

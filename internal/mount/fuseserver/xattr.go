@@ -24,7 +24,7 @@ func (s *server) getExtendedAttributes(header *fuse.InHeader) ([]model.ExtendedA
 	ref, stat := target.ref, target.stat
 	if !stat.HasExtendedAttributes && stat.Kind == model.KindDirectory { // A call by descriptor has no lookup.
 		var err error
-		stat, err = s.getDirectoryStat(&target.nodeView)
+		stat, err = s.getDirectoryStat(&target.nodeView, getThread(header))
 		if remote.IgnoreGone(err) != nil {
 			return nil, s.convertQueryError(header, err)
 		}
