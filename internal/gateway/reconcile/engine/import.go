@@ -80,7 +80,7 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		if err == nil && !isChanged {
 			isChanged, err = e.hasNewPermissions(ctx, state, current)
 		} else if err == nil && current != nil && !hints.confirmsObject(current) {
-			err = e.Store.ConfirmObject(ctx, current)
+			err = e.confirmObject(ctx, &state, current)
 		}
 		switch {
 		case err != nil:
@@ -99,6 +99,18 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		}
 		return e.auditVersions(ctx, state, hints.Created, getVersionID(current))
 	})
+}
+
+// confirmObject is Store.ConfirmObject. It uses the listing that the import of current needs anyway, if there is one.
+func (e *Engine) confirmObject(ctx context.Context, state *keyState, current *bucket.Object) error {
+	needsListing := state.Record.GetCurrent().Exists() && lacksPermissions(current) && state.listedHistory == nil
+	if needsListing && current.Version != bucket.NullVersion && !isMarker(current) {
+		history, err := e.readHistoryToCurrent(ctx, state)
+		if err != nil || findHistoryIndex(history, current.Version) >= 0 {
+			return err
+		}
+	}
+	return e.Store.ConfirmObject(ctx, current)
 }
 
 // importCurrent handles a current version, or the absence of the key, that differs from the record.

@@ -175,7 +175,7 @@ type predecessorList struct {
 }
 
 // listPredecessors returns the versions between object and base, which may be empty, or the next older delete marker.
-// It stops once it has more than maxCount. listed replaces the request if it is the Hints.History of object.
+// It stops once it has more than maxCount. listed replaces the request if it is a Hints.History with object.
 func (e *Engine) listPredecessors(ctx context.Context, object *model.ObjectRef, base model.VersionID, listed []ListedVersion, maxCount int) (list predecessorList, err error) {
 	isOlder := false
 	addVersion := func(version ListedVersion) (needsMore bool) {
@@ -192,7 +192,7 @@ func (e *Engine) listPredecessors(ctx context.Context, object *model.ObjectRef, 
 		}
 		return !list.hasBase && len(list.versions) <= maxCount
 	}
-	if len(listed) == 0 || listed[0].ID != object.Version {
+	if !slices.ContainsFunc(listed, func(version ListedVersion) bool { return version.ID == object.Version }) {
 		err = e.Store.ScanHistory(ctx, object.Key, func(version *bucket.Version) bool {
 			return addVersion(ListedVersion{version.Version, version.LastModified.UnixNano(), version.IsDeleteMarker})
 		})
