@@ -1,5 +1,7 @@
 # A HEAD for every event, or trusting the event
 
+[decisions/imports-from-events.md](decisions/imports-from-events.md) replaces this decision.
+
 An event carries the version, ETag and size. It has no user metadata, and it does not say whether the version is still current. One HEAD
 per event at 15,000 PUT/s costs about $520 a day on Amazon S3.
 

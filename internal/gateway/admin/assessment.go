@@ -156,8 +156,8 @@ func (s *Status) addAdvice(replies []membership.Reply[nodeStatus]) {
 			quoteText(report.CanaryRemovalFailure))
 		s.addAction(report.ThrottledRate > 0, "The bucket throttles writes below %q, so gateway %d slows "+
 			"saves there to %.0f a second.", "/"+report.ThrottledPrefix, reply.Node, report.ThrottledRate)
-		s.addAction(report.AreChecksLate(), "The checks of gateway %d for lost events are %.0f s late, so one can take "+
-			"more than 60 s to heal. Raise --check-rate, which is %d, or add gateways.",
+		s.addAction(report.AreChecksLate(), "The checks of gateway %d for lost events are %.0f s late, so one "+
+			"can take more than 60 s to heal. Raise --check-rate, which is %d, or add gateways.",
 			reply.Node, report.CheckDelay.Seconds(), report.CheckRate)
 	}
 }

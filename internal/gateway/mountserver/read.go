@@ -107,8 +107,12 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	}
 	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: request.File, IsStat: !request.Content, RemovedTail: request.RemovedTail}
 	result, err := namespace.FindFile(ctx, c.term.leader, query)
-	isUnverified := status.Is(err, status.Unlisted)
-	if isUnverified || err == nil && request.File.Inode != model.RootDirectory && (request.CheckBucket || c.Syncer.NeedsCheck(query.File.Location) || isUnreadableDirectory(&result.Reply.Snapshot.Stat)) {
+	needsCheck := status.Is(err, status.Unlisted) // The file is unverified.
+	if err == nil && request.File.Inode != model.RootDirectory {
+		needsCheck = request.CheckBucket || c.Syncer.NeedsCheck(query.File.Location) ||
+			isUnreadableDirectory(&result.Reply.Snapshot.Stat)
+	}
+	if needsCheck {
 		if err = c.Syncer.CheckName(ctx, query.File.Location); err == nil {
 			result, err = namespace.FindFile(ctx, c.term.leader, query)
 		}

@@ -147,8 +147,8 @@ func (s *Service) checkListing(ctx context.Context, id model.InodeID, repair *en
 	return s.engine.ListKeylessSubdirectories(ctx, id)
 }
 
-// FlushUsedNames makes one attempt at each queued check, in case the process ends before it has stored them. It takes at
-// most flushTimeout.
+// FlushUsedNames makes one attempt at each queued check, in case the process ends before it has stored them. It
+// takes at most flushTimeout.
 func (s *Service) FlushUsedNames(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()

@@ -163,7 +163,8 @@ func (s *Service) findInode(ctx context.Context, file model.FileRef) (*bucketsyn
 		if err != nil || entry != nil && entry.Stat.Inode == file.Inode {
 			return entry, err
 		}
-		result, err := namespace.FindFile(ctx, s.node, &namespace.FileQuery{Origin: namespace.Origin{NamesChecked: true}, File: file})
+		query := &namespace.FileQuery{Origin: namespace.Origin{NamesChecked: true}, File: file}
+		result, err := namespace.FindFile(ctx, s.node, query)
 		if status.Is(err, status.NotFound) {
 			return nil, nil
 		}

@@ -34,7 +34,8 @@ const (
 // in use. Keys with equal hashes share a bound.
 type SkippedDeletes struct{ storeTimes [4096]atomic.Int64 }
 
-// NewSkippedDeletes returns the bounds for a term that began before storeTime. Earlier leaders can have skipped any key.
+// NewSkippedDeletes returns the bounds for a term that began before storeTime. Earlier leaders can have skipped
+// any key.
 func NewSkippedDeletes(storeTime time.Time) *SkippedDeletes {
 	deletes := &SkippedDeletes{}
 	for index := range deletes.storeTimes {

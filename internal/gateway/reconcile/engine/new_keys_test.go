@@ -86,10 +86,10 @@ func TestAllSchedulesWithImportsFromEventsKeepPromises(t *testing.T) {
 	t.Parallel()
 	var scheduleCount atomic.Int64
 	for _, setup := range []string{"list .; PUT d/z", "PUT d/z; list ."} {
-		for _, next := range []string{"PUT d/a", "DELETE d/a", "MULTIPART d/a", "save d/a", "remove d/a", "rename d e"} {
+		for next := range strings.SplitSeq("PUT d/a,DELETE d/a,MULTIPART d/a,save d/a,remove d/a,rename d e", ",") {
 			for _, usersFirst := range []bool{false, true} {
-				s := scenario{setup: parseProgram(setup), program: parseProgram("PRIVATE d/a; " + next + "; list d; stat d/a")}
-				s.usersFirst, s.trustsEvents = usersFirst, true
+				s := scenario{setup: parseProgram(setup), usersFirst: usersFirst}
+				s.program, s.trustsEvents = parseProgram("PRIVATE d/a; "+next+"; list d; stat d/a"), true
 				require.NoError(t, exploreSchedules(s, nil, &scheduleCount))
 			}
 		}

@@ -78,7 +78,8 @@ func (e *Engine) inheritFromVersions(
 	// Each batch is about four times as long as the last, so a recent version with permissions costs few requests.
 	for start, end := 0, 0; end < len(versions); start = end {
 		if start == maxCount {
-			slog.Warn("object has too many versions without permissions, so its mode is restricted", "key", key, "version_count", start)
+			slog.Warn("object has too many versions without permissions, so its mode is restricted",
+				"key", key, "version_count", start)
 			supplyPermissions(metadata, missing, &model.Attributes{})
 			break
 		}

@@ -100,7 +100,9 @@ func (e *Engine) VerifyFollowingEntries(ctx context.Context, location model.Loca
 	if err != nil {
 		return err
 	}
-	entries := slices.DeleteFunc(page.Entries, func(entry bucketsync.EntrySummary) bool { return !IsUnverified(&entry) })
+	entries := slices.DeleteFunc(page.Entries, func(entry bucketsync.EntrySummary) bool {
+		return !IsUnverified(&entry)
+	})
 	_, err = e.markFirstVersions(ctx, entries)
 	if err != nil {
 		return err
@@ -144,7 +146,8 @@ func (e *Engine) markFirstVersions(
 				isFirstVersion(page, index) {
 				entry.Sync.HasUnreadPredecessor = false
 				file := model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode}
-				marks = append(marks, namespace.Metadata{File: file, Revision: entry.Stat.Revision, IsFirstVersion: true})
+				mark := namespace.Metadata{File: file, Revision: entry.Stat.Revision, IsFirstVersion: true}
+				marks = append(marks, mark)
 			}
 		}
 		if !page.IsTruncated || page.NextKeyMarker >= lastKey {

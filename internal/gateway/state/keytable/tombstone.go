@@ -27,7 +27,8 @@ func isObservationExpired(observed, current uint64) bool { return observed+1 < c
 // CheckGeneration fails with status.Stale if an observation of the bucket from generation is too old to import.
 func CheckGeneration(reader kv.Reader, generation uint64) error {
 	if current := getGeneration(reader); isObservationExpired(generation, current) {
-		return status.Errorf(status.Stale, "the bucket was observed in generation %d, and the key table is in generation %d", generation, current)
+		return status.Errorf(status.Stale, "the bucket was observed in generation %d, and the key table is in generation %d",
+			generation, current)
 	}
 	return nil
 }
