@@ -75,9 +75,13 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 		command.Request.BaseSnapshot = &base
 	}
 	c.beginHandover(request)
+	defer c.term.closes.beginSave(c.identity.Name, request)()
 	reply, err := c.runMutation(ctx, &mutation{
 		operation: namespace.Save.ID, command: command, fileSize: request.Size, file: &command.Request.File,
 	})
+	if err == nil && c.mayPrecedeClose(request) {
+		c.term.closes.expectClose(c.identity.Name, model.FileRef{Location: reply.Location, Inode: request.File.Inode})
+	}
 	if err == nil && request.Retained > 0 && !request.Provisional {
 		c.cacheSavedBase(ctx, request, reply)
 	}

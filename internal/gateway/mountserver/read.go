@@ -75,6 +75,7 @@ func (c *call) findEntry(ctx context.Context, location model.Location, checkBuck
 	if err := c.preparePrefixCheck(ctx, location.Directory); err != nil {
 		return nil, err
 	}
+	c.awaitCloseOfName(ctx, location, needsContent)
 	skipsBucket := location.Directory == model.RootParent || !keymap.IsCanonical(location.Name)
 	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: model.FileRef{Location: location}, IsStat: !needsContent}
 	query.Origin.NamesChecked = skipsBucket
@@ -105,6 +106,7 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	if err := c.preparePrefixCheck(ctx, request.File.Location.Directory); err != nil {
 		return nil, err
 	}
+	c.term.closes.awaitClose(ctx, request.File.Inode, c.identity.Name)
 	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: request.File, IsStat: !request.Content, RemovedTail: request.RemovedTail}
 	result, err := namespace.FindFile(ctx, c.term.leader, query)
 	needsCheck := status.Is(err, status.Unlisted) // The file is unverified.

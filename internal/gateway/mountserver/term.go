@@ -29,6 +29,7 @@ type term struct {
 	clock       *serviceClock
 	leases      *leaseKeeper
 	progress    progressTable
+	closes      expectedCloses
 	locks       *lockKeeper
 	handovers   sync.Map // protocol.HandoverTag: *plannedHandover
 	waiters     waiterTable

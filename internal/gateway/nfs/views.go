@@ -201,13 +201,9 @@ func (c *client) isRedirected(handle fileHandle) bool {
 		})
 }
 
-// selectLookupHandle returns the handle for a LOOKUP of the file with newest, whose first handle is plain. If that is
-// the handle of a view, it also returns its content.
-func (c *client) selectLookupHandle(plain fileHandle, newest *model.Stat) (fileHandle, *session.File) {
-	if plain.kind == model.KindFile && c.isRedirected(plain) {
-		plain.viewNumber = unusedViewFlag | c.unusedViewCount.Add(1)
-		return plain, nil
-	}
+// selectLookupHandle returns the handle for a LOOKUP of the file with newest, whose first handle is plain. content is
+// that of the view that the lookup describes, or nil.
+func (c *client) selectLookupHandle(plain fileHandle, newest *model.Stat) (handle fileHandle, content *session.File) {
 	views := c.listViews(plain.inode)
 	var shown *view
 	for _, candidate := range views {
@@ -217,8 +213,13 @@ func (c *client) selectLookupHandle(plain fileHandle, newest *model.Stat) (fileH
 			shown = candidate
 		}
 	}
+	handle = numberHandle(views, plain)
 	if shown != nil {
-		return shown.handle, shown.file
+		handle, content = shown.handle, shown.file
 	}
-	return numberHandle(views, plain), nil
+	if plain.kind == model.KindFile && c.isRedirected(plain) {
+		handle = plain
+		handle.viewNumber = unusedViewFlag | c.unusedViewCount.Add(1)
+	}
+	return handle, content
 }
