@@ -209,8 +209,9 @@ func (a *applier) applyEntries(tasks []applyTask) {
 		}
 		a.appliedIndex.Store(task.index)
 		a.queuedBytes.Add(-task.byteCount)
+		position := Position{r.group, task.term, task.index}
 		for _, proposal := range task.proposals {
-			r.runtime.config.StateMachine.Publish(Position{r.group, task.term, task.index}, proposal.priority, proposal.result)
+			r.runtime.config.StateMachine.Publish(position, proposal.priority, proposal.result)
 			close(proposal.done)
 		}
 	}

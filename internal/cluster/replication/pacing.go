@@ -21,9 +21,11 @@ const (
 )
 
 const (
-	// ForegroundInterval is the longest delay of a proposal with PriorityForeground.
+	// ForegroundInterval is the time between the rounds of a busy node.
 	ForegroundInterval = 4 * time.Millisecond
 	backgroundInterval = 8 * time.Millisecond
+	// A node that has joined the round of a peer waits joinSlack longer, so that the peer also starts the next one.
+	joinSlack = time.Millisecond
 	// fullRoundCount commands pay for a round, so they start one at once.
 	fullRoundCount = 16
 	// pacingThreshold is the number of commands in one tick from which a node paces. Only commands
@@ -42,7 +44,7 @@ type pacer struct {
 	queuedCount int
 	// interval is the shortest of the queued proposals.
 	interval time.Duration
-	// roundTime is the start of the last round with proposals, or 0 if the node was not busy then.
+	// roundTime is the start of the last round with proposals plus any joinSlack, or 0 if the node was not busy then.
 	roundTime time.Duration
 	// Invariant: while proposals are queued, timer or a wake-up starts a round by roundTime + interval.
 	timer *time.Timer
@@ -50,6 +52,8 @@ type pacer struct {
 	// The remaining fields belong to the loop.
 	commandCount int
 	isBusy       bool
+	// hasReceivedEntries applies to the current round.
+	hasReceivedEntries bool
 }
 
 func (rt *Runtime) scheduleProposal(r *replica, isFirstOfReplica bool, priority Priority) {
@@ -75,20 +79,24 @@ func (rt *Runtime) scheduleProposal(r *replica, isFirstOfReplica bool, priority 
 	}
 }
 
-// submitDueProposals ends an interval early if a sync is due anyway. That aligns the rounds of the nodes, which
-// then share syncs.
+// submitDueProposals ends an interval early if the entries of another leader need a sync anyway. That aligns the
+// rounds of the nodes, which then share syncs.
 func (rt *Runtime) submitDueProposals() {
 	p := &rt.pacer
+	hasReceivedEntries := p.hasReceivedEntries
+	p.hasReceivedEntries = false
 	p.mutex.Lock()
 	remaining := p.roundTime + p.interval - rt.now
-	isDue := p.interval == 0 || remaining <= 0 || remaining <= p.interval/2 && len(rt.readyReplicas) > 0
-	if p.queuedCount == 0 || !isDue {
+	isJoining := hasReceivedEntries && remaining <= p.interval/2+joinSlack
+	if p.queuedCount == 0 || p.interval > 0 && remaining > 0 && !isJoining {
 		p.mutex.Unlock()
 		return
 	}
 	replicas := p.replicas
 	p.replicas, p.queuedCount, p.roundTime = nil, 0, 0
-	if p.isBusy {
+	if p.isBusy && isJoining {
+		p.roundTime = rt.now + joinSlack
+	} else if p.isBusy {
 		p.roundTime = rt.now
 	}
 	p.timer.Stop()

@@ -81,6 +81,9 @@ func (r *replica) receiveMessage(sender *peer, message *raftpb.Message) {
 		if r.runtime.writer.isBacklogged || !r.admitAppend(message) {
 			return
 		}
+		if len(message.Entries) > 0 {
+			r.runtime.pacer.hasReceivedEntries = true
+		}
 	case raftpb.MsgAppResp:
 		r.sendsProbes = r.sendsProbes || message.GetReject()
 	case raftpb.MsgHeartbeat:
