@@ -15,8 +15,9 @@ import (
 const writeOverheadBytes = 128
 
 const (
-	minSlotCount  = 16
-	maxSlabLength = 256
+	minSlotCount     = 16
+	maxSlabLength    = 256
+	sortedWriteBytes = 24
 )
 
 // pendingWrite is the newest value of a key in an overlay. A nil value is a deletion.
@@ -31,6 +32,9 @@ type pendingWrite struct {
 	// isCopied marks a write of another replica, which this one is unlikely to read.
 	isCopied bool
 }
+
+// isVoid reports whether w deletes a key that no older layer has, such as that of a released lock.
+func (w *pendingWrite) isVoid() bool { return w.value == nil && w.below == presenceAbsent }
 
 type presence uint8
 
@@ -52,6 +56,8 @@ func newSortedWrite(write *pendingWrite) sortedWrite {
 	copy(prefix[:], write.key)
 	return sortedWrite{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), write}
 }
+
+func (w sortedWrite) getTable() byte { return byte(w.high >> 56) }
 
 func compareWrites(a, b sortedWrite) int {
 	if a.high != b.high {
@@ -77,11 +83,13 @@ type overlay struct {
 	byteCount     int64
 
 	// tree holds those of the first indexedCount writes whose first byte, which names a table, a scan has covered.
-	// Only a scan extends it, so a follower rarely pays for it.
+	// It omits void writes, except those in toggled. Only a scan changes it, so a follower rarely pays for it.
 	treeMutex    sync.Mutex
 	tree         *btree.BTreeG[sortedWrite]
 	indexedCount int
 	isIndexed    [256]bool
+	// toggled lists the writes of those tables that have become void, or ceased to be, since the last scan.
+	toggled []sortedWrite
 }
 
 // overlaySlot repeats the hash of write, so that a search reads no other write.
@@ -125,8 +133,19 @@ func (o *overlay) set(hash uint64, key, value []byte, below presence) undoRecord
 	}
 	undo := undoRecord{write, write.value, isNew}
 	o.byteCount += countOwnBytes(value) - countOwnBytes(write.value)
+	wasVoid := write.isVoid()
 	write.value = slices.Clip(value)
+	if !isNew && wasVoid != write.isVoid() {
+		o.recordToggle(newSortedWrite(write))
+	}
 	return undo
+}
+
+func (o *overlay) recordToggle(write sortedWrite) {
+	if o.isIndexed[write.getTable()] {
+		o.toggled = append(o.toggled, write)
+		o.byteCount += sortedWriteBytes
+	}
 }
 
 // countOwnBytes returns the memory of value, unless it is in an arena.
@@ -148,7 +167,8 @@ func (o *overlay) reset() {
 		o.recycled = append(o.recycled, write.pendingWrite)
 	}
 	o.tree.Clear(false)
-	o.writes, o.keys.block, o.byteCount, o.indexedCount, o.isIndexed = o.writes[:0], o.keys.block[:0], 0, 0, [256]bool{}
+	o.writes, o.toggled, o.keys.block = o.writes[:0], o.toggled[:0], o.keys.block[:0]
+	o.byteCount, o.indexedCount, o.isIndexed = 0, 0, [256]bool{}
 }
 
 func (o *overlay) allocateWrite() (write *pendingWrite) {
@@ -215,13 +235,18 @@ func (o *overlay) getTree(start, end []byte) *btree.BTreeG[sortedWrite] {
 		o.indexWrites(o.writes[:o.indexedCount], &isAdded)
 	}
 	o.indexWrites(o.writes[o.indexedCount:], &o.isIndexed)
-	o.indexedCount = len(o.writes)
+	o.indexWrites(o.toggled, &o.isIndexed)
+	o.indexedCount, o.toggled = len(o.writes), o.toggled[:0]
 	return o.tree
 }
 
 func (o *overlay) indexWrites(writes []sortedWrite, isSelected *[256]bool) {
 	for _, write := range writes {
-		if isSelected[write.high>>56] {
+		switch {
+		case !isSelected[write.getTable()]:
+		case write.isVoid():
+			o.tree.Delete(write)
+		default:
 			o.tree.ReplaceOrInsert(write)
 		}
 	}

@@ -28,3 +28,11 @@ func TestConcurrentFirstScansOfTablesSeeEveryWrite(t *testing.T) {
 	}
 	scans.Wait()
 }
+
+func TestScansDoNotVisitKeysThatWereCreatedAndDeleted(t *testing.T) {
+	writes, key := newOverlay(0), []byte{1, 2}
+	for _, value := range [][]byte{{1}, nil, {2}, {3}, nil} {
+		writes.set(xxhash.Sum64(key), key, value, presenceAbsent)
+		assert.Equal(t, len(value), writes.getTree([]byte{1}, []byte{2}).Len(), "value %v", value)
+	}
+}

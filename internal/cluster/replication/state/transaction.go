@@ -36,10 +36,9 @@ func (t *transaction) stageWrite(hash uint64, key, value []byte, below presence)
 // publishWrites copies the staged writes to the active overlay. The caller holds both mutexes.
 func (t *transaction) publishWrites() {
 	for _, write := range t.staged.writes {
-		if write.value == nil && write.below == presenceAbsent { // The key was created and deleted again.
-			continue
+		if !write.isVoid() {
+			t.active.set(write.hash, write.key, write.value, write.below).write.isCopied = write.isCopied
 		}
-		t.active.set(write.hash, write.key, write.value, write.below).write.isCopied = write.isCopied
 	}
 }
 
