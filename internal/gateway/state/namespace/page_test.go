@@ -79,7 +79,11 @@ func TestPageIsFoundByTheCurrentLocationOfItsDirectory(t *testing.T) {
 	}
 	request := protocol.PageRequest{Shard: directory.Home(), Location: locate(root, "old"), Start: "b", Limit: 1}
 	expected := []protocol.PageEntry{{Name: "b", Snapshot: model.Snapshot{Stat: h.openFile(locate(directory, "b")).Snapshot.Stat}}}
-	require.Equal(t, &protocol.Page{Lease: protocol.ReadLease{Directory: directory}, Entries: expected, More: true, IsExhaustive: true}, h.readPage(request))
+	expectedPage := &protocol.Page{
+		Lease: protocol.ReadLease{Directory: directory}, Entries: expected, More: true, IsExhaustive: true,
+		TouchTime: h.openFile(request.Location).Snapshot.Stat.Attributes.ModifyTime,
+	}
+	require.Equal(t, expectedPage, h.readPage(request))
 
 	require.NoError(t, h.renameEntry(locate(root, "old"), locate(root, "new")))
 	require.Nil(t, h.readPage(request))
