@@ -11,9 +11,11 @@ There were two causes, and either gives that failure. The log of the CI run does
 | Cause | Reproduction | Fix |
 |---|---|---|
 | A save looked at 4 arbitrary locks whose opener had closed its descriptor, and counted any orphan of the control group as the heir of each | 24 copies of the test at once: 240 of 300 failed | It looks at all of them, and selects those whose file the writer or an ancestor has open |
-| Once the opener had ended, only a session other than its parent's marked a process as an orphan | The test under a subreaper in its own session: always failed | A process that started after the open and has the file open counts too |
+| Once the opener had ended, only a session other than its parent's marked a process as an orphan | The test under a subreaper in its own session: always failed | A process that started after the open and has the file open counts too, and so does a child of init |
 
-The second fix also fences such a daemon after its lock is lost. Its price: while a lost description outlives its
+The second fix also fences such a daemon after its lock is lost. In a PID namespace whose init shares its session,
+`TestDescendantsOfExpiredLockHolderChangeNothing` failed 2 of 6 runs without the rule about init, and 0 of 7 with it.
+The price: while a lost description outlives its
 opener, a younger process that opens the same lock file cannot be ruled out, and gets `EIO` until that description closes.
 
 Still open: an orphan of a subreaper that has neither the descriptor nor the opener's process group, and leads its own

@@ -18,7 +18,8 @@ at 38 actions/s for each mount (332 to 299 µs for each call, side by side).
 Without `default_permissions`, `fuse_permission` in `fs/fuse/dir.c` passes everything but `access`, `chdir` and
 `execve`, and the kernel clears the sticky bit of its inodes. The mount would have to make the checks, and it cannot:
 
-- The open of a FIFO, a `connect` to a socket and an inotify watch send no request.
+- The open of a FIFO, a `connect` to a socket and an inotify watch send no request. With the option removed, another
+  user made all three on entries with mode 600 or 700.
 - `protected_symlinks`, `protected_regular` and `protected_fifos` depend on the sticky bit.
 - A request does not say where its walk began. So the entries of a directory that not everybody may search could not
   be cached, and each lookup there would read the caller's groups from `/proc`. A tree that a group owns would get slower.

@@ -79,6 +79,7 @@ That is 19% below the old mount and 28% above 02de6a0, whose kernel cached direc
 ## Outside suites
 
 pjdfstest passes 6,870 of 8,798, the same number as on the old mount. fsx passes 20,000 operations with seeds 1 to 3.
+A mount built with the race detector reported nothing in the tests of 14 files about entries, pages and locks.
 
 ## Open
 

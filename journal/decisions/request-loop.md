@@ -6,6 +6,9 @@
 each), few PUTs, 20 to 30 s after 8 s of warm-up. The variants ran side by side in one run, through `--product-binary` and
 a script that chooses by host. Equal variants agree within about 4%, and runs differ by 20%. It was not run with 400 hosts.
 
+**Result.** In three alternating runs, the first commit with the new mount took 393, 352 and 366 µs, and the code with all
+these changes 231, 220 and 239. That includes the changes of the same time to lookups and the RPC layer.
+
 One trap: a variant whose executable fewer processes share is up to 10% slower, probably because its code is less often
 in the shared cache. The first two rows have that bias against the new code. The others use one file, or one for each variant.
 

@@ -96,9 +96,9 @@ func (f Family) traceLineage(t Thread) lineage {
 		}
 		// Any ancestor of the opener can be a subreaper, which /proc does not show.
 		isInJob := stat.getNumber(groupField) == holderGroup && slices.Index(holders, parent) > 0
-		// The job and the ancestors of an opener that has ended are unknown, so only the descriptor shows its orphans.
+		// The job and the ancestors of an opener that has ended are unknown, so any child of init can be its orphan.
 		if isInJob || child.hasForeignSession(stat, parent) ||
-			hasOpenerEnded && child.mayHaveDescriptor(f.Inode, f.Device) {
+			hasOpenerEnded && (parent == 1 || child.mayHaveDescriptor(f.Inode, f.Device)) {
 			traced.orphans = append(traced.orphans, child)
 		}
 	}
