@@ -75,8 +75,8 @@ func (f *fixture) countRequests(run func() error) requestCounts {
 func (c requestCounts) countRoundTrips() int {
 	count := max(c["mount.lookup"], c["mount.lease_page"]) + max(0, c["HeadObject"]-c["mount.check_early"])
 	for _, name := range []string{
-		"mount.lookup_file", "mount.get_file", "mount.read_directory", "mount.read_extent", "mount.create", "mount.save",
-		"mount.set_lock", "mount.rename", "mount.remove", "mount.remove_with_page", "commands",
+		"mount.lookup_file", "mount.get_file", "mount.read_directory", "mount.read_extent", "mount.create",
+		"mount.save", "mount.set_lock", "mount.rename", "mount.remove", "mount.remove_with_page", "commands",
 		"resolver.resolve_name", "shard.execute",
 	} {
 		count += c[name]
@@ -129,7 +129,9 @@ func TestActionsMeetTheirRoundTripTargets(t *testing.T) {
 		{"rename on an idle host", 3, leaseIdleTime, rename},
 		{"unlink", 3, 0, func(claim string) error { return host.Unlink(claim + "/scan") }},
 		{"create", 5, 0, create},
-		{"locked edit", 6, 0, func(claim string) error { return saveAndKeepOpen(host, claim+"/scan", os.O_RDWR, true) }},
+		{"locked edit", 6, 0, func(claim string) error {
+			return saveAndKeepOpen(host, claim+"/scan", os.O_RDWR, true)
+		}},
 		{"replace", 8, 0, func(claim string) error {
 			return errors.Join(create(claim), host.Rename(claim+"/new", claim+"/scan"))
 		}},

@@ -22,7 +22,8 @@ const (
 type polledConn struct {
 	poller *poller
 	reader *connReader
-	// urgentUntil is on clock.Now. It is 0 unless poller.urgentEpoll has the connection, and changes under poller.mutex.
+	// urgentUntil is on clock.Now. It is 0 unless poller.urgentEpoll has the connection.
+	// It changes under poller.mutex.
 	urgentUntil atomic.Int64
 	// eventCount counts the events whose input can be unread. Whoever raises it from 0 reads until it is 0 again.
 	eventCount atomic.Int32
