@@ -49,6 +49,7 @@ so each SQLite transaction would have left one of its journal. `session.Config.K
 - `flock` arrives as a lock on every byte, and mounts keep the two kinds apart. Such a lock takes both, at two Raft writes instead of one. With only the range, an NFS host and a mount could both hold `flock`.
 - Polling clients needed 7.4 s for a handover (study) and would starve behind the mounts' queue. Holding the LOCK request open blocks signals, since Linux waits for it killably only.
   So the server queues in the core for the client, sends CB_NOTIFY_LOCK, and gives the lock up if nobody claims it within 2 s.
+  After a wait of 3 s, a handover from a mount took 6 to 10 ms in five tries. An interrupted request delayed the next holder by 1.9 s.
 - Share reservations are refused. They could exclude only one gateway's clients, and Linux sends none.
 
 ## What failed

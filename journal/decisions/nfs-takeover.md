@@ -31,10 +31,13 @@ Two Linux 6.1 hosts in one emulated guest each ran a counter under `flock`, SQLi
 | The same, with the revision in the handle | 37 in 50 s | 376 / 376 | 109 / 109 | 0 |
 | Gateways killed, paused or stopped | 18 in 110 s | 1,330 / 1,330 | 347 / 348 | 1 |
 | The same with repeated removals answered, under the race detector | 11 in 70 s | 193 / 193 | 65 / 65 | 0 |
+| Connections moved, three processors, beside the other tests | 38 in 50 s | 475 / 475 | 121 / 122 | 1 |
+| Connections moved, with each refusal logged: two runs on one processor, one on three | 423 in 190 s | 2,008 / 2,008 | 867 / 867 | 0 |
 
 No run left a conflict copy.
 
 - **The five lost increments.** The handle first had the oldest revision that the file extends, so that appends would keep it. A file whose last unlocked save was such an extension then looked changed without a lock,
   the holder's write got `EIO`, and Linux does not report that at an unlock. The handle now has the revision itself. Nothing is lost by that, since an append changes the change attribute and drops the cache anyway.
-- **The one error** was an I/O error for a transaction that had committed. I take it for the repeated unlink of the journal, but did not trace it. Shards now store a digest with the result of a removal or a rename, and a repetition that finds no source succeeds if the
-  lease has that digest. Creates get no such answer: a second process of the host that asks for the same lock name would be told that it has it.
+- **Each error** was an I/O error for a transaction that had committed. I take both for the repeated unlink of the journal, but could not reproduce one with a trace. Shards now store a digest with the result of a removal or a rename, and a repetition that finds no source succeeds if the
+  lease has that digest. The second error followed that change. A later request could take the same slot and overwrite the result, which a test confirms, so a claimed lease now reuses a slot only after 32 others.
+  Creates get no such answer: a second process of the host that asks for the same lock name would be told that it has it.

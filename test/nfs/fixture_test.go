@@ -4,6 +4,7 @@ package nfs
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"os"
@@ -42,8 +43,11 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	var err error
-	sharedDirectory, err = os.MkdirTemp("", "duplexfs-nfs-")
+	// Several tests wait for a lease, and the guest has one processor anyway. The command line overrides this.
+	err := flag.Set("test.parallel", "8")
+	if err == nil {
+		sharedDirectory, err = os.MkdirTemp("", "duplexfs-nfs-")
+	}
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -159,7 +159,10 @@ func TestRemovalAndRenameWhoseReplyWasLostSucceedOnce(t *testing.T) {
 		{nfsclient.PutHandle(directory), &nfsv4.NfsArgop4_OP_SAVEFH{}, nfsclient.PutHandle(target), rename},
 	} {
 		f.writeFile("source", "content")
+		f.writeFile("later", "content")
 		_, err := client.Call(ctx, request...)
+		require.NoError(t, err)
+		_, err = client.Call(ctx, nfsclient.PutHandle(directory), makeRemoval("later"))
 		require.NoError(t, err)
 		client = f.moveClient(client, owner, index+1)
 		_, err = client.Call(ctx, &nfsv4.NfsArgop4_OP_RECLAIM_COMPLETE{})

@@ -11,6 +11,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
+// keptResultCount is how many later requests leave the result of a request under a claimed lease in its slot. The host
+// may not have got the reply, and an adopter then looks for that result.
+const keptResultCount = 32
+
 // Name returns the request that renews or releases l.
 func (l *Lease) Name() *protocol.LeaseRequest {
 	return &protocol.LeaseRequest{Epoch: l.epoch, AdoptionCount: l.adoptionCount}

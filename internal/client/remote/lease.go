@@ -104,10 +104,13 @@ func (l *Lease) TakeSlot(ctx context.Context) (model.RequestID, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	id := model.RequestID{Epoch: l.epoch, Slot: l.slotCount, Sequence: protocol.GetFirstSequence(l.adoptionCount)}
-	if last := len(l.freeSlots) - 1; last >= 0 {
-		id, l.freeSlots = l.freeSlots[last], l.freeSlots[:last]
-	} else {
+	switch last, isClaimed := len(l.freeSlots)-1, l.client.config.Claim != nil; {
+	case last < 0, isClaimed && last < keptResultCount && l.slotCount < model.SlotCount:
 		l.slotCount++
+	case isClaimed:
+		id, l.freeSlots = l.freeSlots[0], l.freeSlots[1:]
+	default:
+		id, l.freeSlots = l.freeSlots[last], l.freeSlots[:last]
 	}
 	id.Sequence++
 	return id, nil

@@ -43,6 +43,8 @@ type openCall struct {
 	creation    *attributeChange
 	isExclusive bool
 	isReclaim   bool
+	// delegationRequest is one of the values OPEN4_SHARE_ACCESS_WANT_*.
+	delegationRequest uint32
 
 	results nfsv4.Open4resok
 }
@@ -59,6 +61,7 @@ func (c *compound) openFile(arguments *nfsv4.Open4args) error {
 	if err != nil {
 		return err
 	}
+	call.delegationRequest = arguments.ShareAccess & nfsv4.OPEN4_SHARE_ACCESS_WANT_DELEG_MASK
 	call.results.Rflags = nfsv4.OPEN4_RESULT_LOCKTYPE_POSIX | nfsv4.OPEN4_RESULT_PRESERVE_UNLINKED |
 		nfsv4.OPEN4_RESULT_MAY_NOTIFY_LOCK
 	_, isReclaim := arguments.Claim.(*nfsv4.OpenClaim4_CLAIM_PREVIOUS)
@@ -291,7 +294,14 @@ func (c *openCall) finishOpen(file *openFile, v *view, opened *session.File, has
 	_ = c.appendResults(&c.results.Cinfo) // A buffer does not fail.
 	c.reply.AppendUint32(c.results.Rflags)
 	makeBitmap(c.results.Attrset).appendTo(c.reply)
-	c.reply.AppendUint32(uint32(nfsv4.OPEN_DELEGATE_NONE))
+	switch c.delegationRequest {
+	case nfsv4.OPEN4_SHARE_ACCESS_WANT_NO_PREFERENCE:
+		c.reply.AppendUint32(uint32(nfsv4.OPEN_DELEGATE_NONE))
+	case nfsv4.OPEN4_SHARE_ACCESS_WANT_NO_DELEG:
+		c.reply.AppendUint32(uint32(nfsv4.OPEN_DELEGATE_NONE_EXT), uint32(nfsv4.WND4_NOT_WANTED))
+	default:
+		c.reply.AppendUint32(uint32(nfsv4.OPEN_DELEGATE_NONE_EXT), uint32(nfsv4.WND4_NOT_SUPP_FTYPE))
+	}
 	return nil
 }
 

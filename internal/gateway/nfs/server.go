@@ -84,6 +84,8 @@ type connection struct {
 	export  *export
 	// hasUnknownSession means that the peer has used a session of another gateway since it last created one here.
 	hasUnknownSession atomic.Bool
+	// destroyedSession, if not nil, is the last one that the peer has ended. The mutex of the server guards it.
+	destroyedSession *sessionID
 }
 
 // NewServer listens, and returns nil if config has no export.

@@ -132,7 +132,9 @@ func (c *compound) findSession(id sessionID) (*protocolSession, error) {
 	defer c.server.mutex.Unlock()
 	found := c.server.sessions[id]
 	if found == nil || found.client.owner.address != c.conn.address {
-		c.conn.hasUnknownSession.Store(true)
+		if c.conn.destroyedSession == nil || *c.conn.destroyedSession != id {
+			c.conn.hasUnknownSession.Store(true)
+		}
 		return nil, statusError(nfsv4.NFS4ERR_BADSESSION)
 	}
 	return found, nil
@@ -149,6 +151,7 @@ func (c *compound) destroySession(id sessionID) error {
 	c.server.mutex.Lock()
 	defer c.server.mutex.Unlock()
 	delete(c.server.sessions, id)
+	c.conn.destroyedSession = &id
 	owner := found.client
 	owner.sessions = slices.DeleteFunc(owner.sessions, func(other *protocolSession) bool { return other == found })
 	return nil
