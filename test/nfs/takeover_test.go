@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -188,6 +189,9 @@ func (f *fixture) moveClient(earlier *nfsclient.Client, owner nfsv4.ClientOwner4
 		requireStatus(f, nfsv4.NFS4ERR_BADSESSION, err)
 	}
 	client, err := conn.CreateSession(f.Context(), owner)
+	if errors.Is(err, nfsclient.StatusError(nfsv4.NFS4ERR_STALE_CLIENTID)) { // The gateway has served owner before.
+		client, err = conn.CreateSession(f.Context(), owner)
+	}
 	require.NoError(f, err)
 	return client
 }

@@ -45,21 +45,17 @@ func (r *Remains) GetFileRef() model.FileRef {
 }
 
 // RestoreFile returns a writable File with the unsaved changes of remains. Of options it uses only CheckAccess.
+// It fails if the file has no name, because its draft can then lack writes that the earlier Session kept in memory.
 func (s *Session) RestoreFile(caller Caller, remains Remains, options OpenOptions) (*File, error) {
 	ref := remains.GetFileRef()
 	reply, err := s.remote.FetchFile(s.remote.NewCallContext(), &protocol.GetFileRequest{File: ref}, false)
-	switch {
-	case err == nil:
-		ref.Location = reply.Location
-	case remote.IsGone(err) && remains.Draft != nil: // Its save becomes a conflict copy.
-		reply, err = &protocol.FileReply{Snapshot: *remains.Draft.Request.BaseSnapshot}, nil
-	}
 	if err == nil && options.CheckAccess != nil {
 		err = options.CheckAccess(reply.Snapshot.Stat.Attributes)
 	}
 	if err != nil {
 		return nil, err
 	}
+	ref.Location = reply.Location
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if remains.Lease.IsFenced() { // The end of the lease has made the draft a conflict copy.

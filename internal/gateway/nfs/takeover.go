@@ -171,7 +171,7 @@ func (c *compound) finishTakeover(t *takeover) (err error) {
 func (c *compound) publishRemains(remains session.Remains) error {
 	restored, err := c.client.core.RestoreFile(c.user.getCaller(), remains, session.OpenOptions{})
 	if err != nil {
-		return remote.IgnoreGone(err)
+		return err
 	}
 	defer restored.Close()
 	return restored.PublishDraft(c.user.getCaller())
