@@ -127,3 +127,28 @@ func TestVerificationCorrectsTheSizeAndETagOfAnEvent(t *testing.T) {
 	require.NoError(t, w.violation)
 	require.Equal(t, "a=2", formatObjects(w.readBucket()))
 }
+
+// The event of the write arrives last, and no lookup or scan corrects its effect.
+func TestLateEventOfANoncurrentVersionCreatesNoEntry(t *testing.T) {
+	longTime := strings.Repeat("; wait .; reclaim .", 30)
+	for _, test := range []struct{ name, setup, write, later string }{
+		{"imported delete", "list .; PUT d/z", "PUT", "DELETE d/a"},
+		{"delete before the first listing", "PUT d/z; list .", "PUT", "DELETE d/a; list d"},
+		{"delete that an earlier leader has skipped", "PUT d/z; list .", "PUT", "DELETE d/a; elect .; list d"},
+		{"reclaimed tombstone", "list .; PUT d/z", "PUT", "DELETE d/a" + longTime},
+		{"upload below an old delete", "list .; PUT d/z; DELETE d/a" + longTime, "MULTIPART", "wait ."},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			w := newWorld(settings{trustsEvents: true})
+			w.runSetup(parseProgram(test.setup)...)
+			w.runObjectOperation(test.write, "d/a", "d/a")
+			lateEvents := w.events
+			w.events = nil
+			w.runUntilIdle(parseProgram(test.later)...)
+			w.events = lateEvents
+			w.runUntilIdle()
+			require.NoError(t, w.violation)
+			require.NotContains(t, w.readMount(), "d/a")
+		})
+	}
+}
