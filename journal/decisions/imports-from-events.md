@@ -57,9 +57,33 @@ There, overwrites were 19% of the profile, Pebble 13%, applying 14%, the queue 1
 | The first page of a history follows from the number of events, and the signer keeps its HMACs | Not measured alone |
 | Verification of the next 256 entries after two lookups in sequence | `bench intake --rate 500` with the `s3` profile claims 161 files/s, against 148 with eager imports (one run each). Rename p99 rises from 33 to 83 ms |
 
+## The bill
+
+The whole workload at 0.1x, with 1 million documents and 100 hosts that bypass FUSE, in seconds 45 to 180 of one run. The figures for 1x are computed from it: requests for popular keys
+follow the distributions, those of timers stay, and the rest grow tenfold.
+
+| Requests | Per second at 0.1x | Dollars a day | Per second at 1x | Dollars a day |
+|---|---|---|---|---|
+| PUT and COPY | 351 | 152 | 3,130 | 1,350 |
+| Listings | 472 | 204 | 2,480, of which 2,081 are for overwrites | 1,070 |
+| HEAD | 1,766 | 61 | 14,000 | 485 |
+| GET | 254 | 9 | 2,200 | 75 |
+| SQS | 454 | 16 | 3,780 | 130 |
+| Total | | 442 | | about 3,100 |
+
+That **misses** the target of $3,000, within the error of the method. What is left, each computed:
+
+| Change | Dollars a day | Price |
+|---|---|---|
+| No search for skipped versions | 980 | A private version that is overwritten before its import no longer restricts the file |
+| Batches of 0.5 s | 32 | 0.1 s more lag |
+| An import replaces the check of its name, as an export does | 12 | |
+
 ## Found on the way
 
 - The explorer's new check of permissions failed at once on the old path. A private PUT to the new key of a moving file whose metadata no gateway had read, followed by a plain PUT,
   took its mode only from the former key. It now gets the intersection.
 - The periodic permission check would have verified every unused key, which restores the whole bill. It lists a directory once, and verifies only the keys that have replaced a version.
 - An overwrite of an unverified key must verify it. Otherwise 4,096 unused overwrites would give it mode 0.
+- Of five guards that were removed one at a time, the random schedules noticed only the search for predecessors. The tombstone and `SkippedDeletes` cover for each other,
+  and the other cases need a rare order. Directed tests now fail without `SkippedDeletes`, the exclusion of multipart uploads, or the verification before an import.

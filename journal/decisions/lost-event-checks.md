@@ -20,4 +20,7 @@ wait for a listing of the directory or for the scan. To audit each exported key 
 
 Checks start every 20 ms within `--check-rate`. A full queue drops the name instead of delaying the call, and `status` reports a delay above 15 s.
 
+At 0.1x a HEAD for each name gave about 2,330 HEADs/s in all, in the steady state. The rule for exports and the reuse of an import's HEAD together lowered that to 1,766 (one run each).
+Checks are now 4.8% of the gateways' CPU in that run.
+
 A longer delay gains little: the rate of distinct names falls by about a tenth from 40 s to 50 s, or $20 a day.
