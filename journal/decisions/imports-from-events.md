@@ -57,6 +57,11 @@ There, overwrites were 19% of the profile, Pebble 13%, applying 14%, the queue 1
 | The first page of a history follows from the number of events, and the signer keeps its HMACs | Not measured alone |
 | Verification of the next 256 entries after two lookups in sequence | `bench intake --rate 500` with the `s3` profile claims 161 files/s, against 148 with eager imports (one run each). Rename p99 rises from 33 to 83 ms |
 
+## Checks
+
+- The explorer imports events beside the workers of their keys, with late, duplicated, reordered and lost events and leader changes. 145,000 seeds of each of its two new suites found nothing further.
+- `verify --gateway-arg=--eager-import-rate=0`: 7 runs, 144,148 operations and 81 faults, without a violation. In one further run, 100 of its 1,052 imports were from events alone.
+
 ## The bill
 
 The whole workload at 0.1x, with 1 million documents and 100 hosts that bypass FUSE, in seconds 45 to 180 of one run. The figures for 1x are computed from it: requests for popular keys
