@@ -8,6 +8,7 @@ a script that chooses by host. Equal variants agree within about 4%, and runs di
 
 **Result.** In three alternating runs, the first commit with the new mount took 393, 352 and 366 µs, and the code with all
 these changes 231, 220 and 239. That includes the changes of the same time to lookups and the RPC layer.
+One run each gave 205 µs at the host rate of 1x (24 hosts), and 323 at that of 0.1x (60 hosts).
 
 One trap: a variant whose executable fewer processes share is up to 10% slower, probably because its code is less often
 in the shared cache. The first two rows have that bias against the new code. The others use one file, or one for each variant.
