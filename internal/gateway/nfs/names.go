@@ -84,15 +84,19 @@ func (c *compound) findLeavingEntry(directory *object, name string) (leaving lea
 	return leaving, err
 }
 
+func (c *compound) sendRemoval(removed *leavingEntry) (changeTime int64, err error) {
+	return c.client.core.RemoveEntry(c.user.getCaller(), &protocol.RemoveRequest{
+		Location: removed.location, IsDirectory: removed.stat.Kind == model.KindDirectory,
+		RequiredOwner: removed.requiredOwner,
+	})
+}
+
 func (c *compound) removeEntry(name string) error {
 	removed, err := c.findLeavingEntry(&c.current, name)
 	if err != nil || removed.stat == nil {
 		return cmp.Or(err, remote.ErrNotFound)
 	}
-	changeTime, err := c.client.core.RemoveEntry(c.user.getCaller(), &protocol.RemoveRequest{
-		Location: removed.location, IsDirectory: removed.stat.Kind == model.KindDirectory,
-		RequiredOwner: removed.requiredOwner,
-	})
+	changeTime, err := c.sendRemoval(&removed)
 	if err != nil {
 		return err
 	}
@@ -111,13 +115,22 @@ func (c *compound) renameEntry(arguments *nfsv4.Rename4args) error {
 	if err != nil {
 		return err
 	}
-	changeTime, err := c.client.core.RenameEntry(c.user.getCaller(), &protocol.RenameRequest{
-		Source: source.location, Target: target.location,
-		RequiredSourceOwner: source.requiredOwner, RequiredTargetOwner: target.requiredOwner,
-	})
+	var changeTime int64
+	if isSillyRename(&source, &target) {
+		changeTime, err = c.sendRemoval(&source)
+	} else {
+		changeTime, err = c.client.core.RenameEntry(c.user.getCaller(), &protocol.RenameRequest{
+			Source: source.location, Target: target.location,
+			RequiredSourceOwner: source.requiredOwner, RequiredTargetOwner: target.requiredOwner,
+		})
+	}
 	if err != nil {
 		return err
 	}
+	return c.appendRenameResults(changeTime)
+}
+
+func (c *compound) appendRenameResults(changeTime int64) error {
 	return c.appendResults(&nfsv4.Rename4resok{
 		SourceCinfo: c.recordEntryChange(&c.saved, changeTime),
 		TargetCinfo: c.recordEntryChange(&c.current, changeTime),

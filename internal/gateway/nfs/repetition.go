@@ -70,10 +70,11 @@ func (c *compound) acceptRepeatedRename(arguments *nfsv4.Rename4args, err error)
 		return err
 	}
 	source, target := c.saved.makeLocation(arguments.Oldname), c.current.makeLocation(arguments.Newname)
-	if !c.client.lastNameChanges.takeDigest(protocol.DigestNameChange(source, target)) {
+	changes := &c.client.lastNameChanges
+	hasApplied := changes.takeDigest(protocol.DigestNameChange(source, target)) ||
+		parseSillyRename(source, target) != 0 && changes.takeDigest(protocol.DigestNameChange(source, model.Location{}))
+	if !hasApplied {
 		return err
 	}
-	return c.appendResults(&nfsv4.Rename4resok{
-		SourceCinfo: c.recordEntryChange(&c.saved, 0), TargetCinfo: c.recordEntryChange(&c.current, 0),
-	})
+	return c.appendRenameResults(0)
 }
