@@ -105,11 +105,14 @@ func (c *compound) removeEntry(name string) error {
 
 func (c *compound) renameEntry(arguments *nfsv4.Rename4args) error {
 	source, err := c.findLeavingEntry(&c.saved, arguments.Oldname)
+	if err != nil {
+		return err
+	}
+	target, err := c.findLeavingEntry(&c.current, arguments.Newname)
 	if err != nil || source.stat == nil {
 		return cmp.Or(err, remote.ErrNotFound)
 	}
-	target, err := c.findLeavingEntry(&c.current, arguments.Newname)
-	if err == nil && source.stat.Kind == model.KindDirectory && source.location.Directory != target.location.Directory {
+	if source.stat.Kind == model.KindDirectory && source.location.Directory != target.location.Directory {
 		err = c.user.checkAccess(source.stat, model.AccessWrite) // Its ".." changes.
 	}
 	if err != nil {
@@ -124,8 +127,12 @@ func (c *compound) renameEntry(arguments *nfsv4.Rename4args) error {
 			RequiredSourceOwner: source.requiredOwner, RequiredTargetOwner: target.requiredOwner,
 		})
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case target.stat != nil && target.stat.Inode == source.stat.Inode: // Both names stay.
+		unchanged := nfsv4.ChangeInfo4{Before: getChangeAttribute(c.saved.stat), After: getChangeAttribute(c.saved.stat)}
+		return c.appendResults(&nfsv4.Rename4resok{SourceCinfo: unchanged, TargetCinfo: unchanged})
 	}
 	return c.appendRenameResults(changeTime)
 }
