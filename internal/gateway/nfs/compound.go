@@ -215,10 +215,23 @@ func (c *compound) dispatchOperation(operation nfsv4.NfsArgop4) error {
 		return c.current.checkPresence()
 	}
 	err := c.current.checkPresence()
+	if err == nil && canAddEntry(operation) {
+		err = c.restoreCurrentDirectory()
+	}
 	if err != nil {
 		return err
 	}
 	return c.dispatchFileOperation(operation)
+}
+
+func canAddEntry(operation nfsv4.NfsArgop4) bool {
+	switch operation := operation.(type) {
+	case *nfsv4.NfsArgop4_OP_CREATE, *nfsv4.NfsArgop4_OP_RENAME:
+		return true
+	case *nfsv4.NfsArgop4_OP_OPEN:
+		return operation.Opopen.Openhow.GetOpentype() == nfsv4.OPEN4_CREATE
+	}
+	return false
 }
 
 // dispatchFileOperation requires a current file handle.

@@ -106,6 +106,8 @@ type object struct {
 	location model.Location
 	// isUnlinked means that the object is an open file without a name.
 	isUnlinked bool
+	// isPruned means that the object is a directory whose path is vacant: see pruned_directories.go.
+	isPruned bool
 	// stateID is the current stateid.
 	stateID *nfsv4.Stateid4
 }

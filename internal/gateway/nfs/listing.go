@@ -92,6 +92,10 @@ func (c *compound) readDirectory(arguments *nfsv4.Readdir4args) error {
 	if c.user.checkAccess(c.current.stat, model.AccessSearch) != nil {
 		requested = requested.intersect(entryAttributes)
 	}
+	if c.current.isPruned {
+		c.reply.AppendUint32(0, 0, 0, 1) // the cookie verifier, no entry, and the end of the listing
+		return nil
+	}
 	request := &protocol.ReadDirectoryRequest{
 		Directory: c.current.stat.Inode, Limit: min(1+arguments.Maxcount/minEntryBytes, maxListedCount),
 	}

@@ -13,7 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/client/session"
 )
 
-// These tables only spare requests. A handle works without them.
+// These tables spare requests. Only the handle of a pruned directory needs them.
 const (
 	maxKnownDirectoryCount = 16384
 	maxLongNameCount       = 4096
@@ -89,11 +89,12 @@ func (c *client) resolveObject(target *object) (err error) {
 	}
 	var resolved object
 	if target.handle.kind == model.KindDirectory {
-		resolved, err = c.resolveDirectory(target.handle.inode)
+		resolved, err = c.followDirectory(target.handle.inode, 0)
 	} else {
 		resolved, err = c.resolveFile(target.handle)
 	}
-	target.stat, target.location, target.isUnlinked = resolved.stat, resolved.location, resolved.isUnlinked
+	target.stat, target.location = resolved.stat, resolved.location
+	target.isUnlinked, target.isPruned = resolved.isUnlinked, resolved.isPruned
 	return convertGone(err)
 }
 
@@ -223,6 +224,8 @@ func (c *compound) resolveName(directory *object, name string, access uint32) (m
 		err = statusError(nfsv4.NFS4ERR_BADNAME)
 	case len(name) > keymap.MaxNameBytes:
 		err = statusError(nfsv4.NFS4ERR_NAMETOOLONG)
+	case directory.isPruned:
+		err = remote.ErrNotFound
 	}
 	return model.Location{Directory: directory.stat.Inode, Name: name}, err
 }
