@@ -83,9 +83,15 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		Bucket:         client,
 		CheckOwnership: func() error { return client.GetOwnership().Refusal },
 	})
+	nfsServer, err := nfs.NewServer(config.NFS, nfs.Gateway{
+		Router: node.Router(), AwaitClusterID: node.AwaitClusterID, LeaseDuration: config.LeaseDuration,
+	})
+	if err != nil {
+		return err
+	}
 	adminServer := &admin.Server{
 		Node: node, Bucket: client, Content: contents, Chunks: chunks, Syncer: syncer, Resolver: directories,
-		Load: meter, LeaseDuration: config.LeaseDuration,
+		Load: meter, NFS: nfsServer, LeaseDuration: config.LeaseDuration,
 	}
 	adminServer.Ownership = ownership.NewWatcher(ownership.Config{
 		Bucket: client, AwaitClusterID: node.AwaitClusterID, CheckRemoval: adminServer.CheckRemoval,
@@ -93,12 +99,6 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 	})
 	adminServer.Register()
 	webServer, err := web.NewServer(config.Web, node, syncer)
-	if err != nil {
-		return err
-	}
-	nfsServer, err := nfs.NewServer(config.NFS, nfs.Gateway{
-		Router: node.Router(), AwaitClusterID: node.AwaitClusterID, LeaseDuration: config.LeaseDuration,
-	})
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple nodeStatus PathStatus pathRequest inspectRequest compareRequest compareReply resolveRequest Resolution breakRequest
+//msgp:vartuple nodeStatus UnpublishedFile PathStatus pathRequest inspectRequest compareRequest compareReply resolveRequest Resolution breakRequest
 
 type nodeStatus struct {
 	Sync   reconcile.NodeStatus
@@ -26,6 +26,15 @@ type nodeStatus struct {
 	OwnershipState uint8
 	// RetainedCopies is the sum over the led shards.
 	RetainedCopies namespace.RetentionTotals
+	// UnpublishedFiles has those of the gateway's NFS hosts.
+	UnpublishedFiles []UnpublishedFile
+}
+
+// UnpublishedFile has writes of an NFS host, which has neither closed nor unlocked it since.
+type UnpublishedFile struct {
+	Path    string  `json:"path"`
+	Host    string  `json:"host"`
+	Seconds float64 `json:"seconds"`
 }
 
 // State relates the two sides of one path.

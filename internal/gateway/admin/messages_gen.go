@@ -230,6 +230,68 @@ func (z State) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z UnpublishedFile) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Path)
+	o = msgp.AppendString(o, z.Host)
+	o = msgp.AppendFloat64(o, z.Seconds)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UnpublishedFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Path, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Path")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Host, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Host")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Seconds, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seconds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z UnpublishedFile) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Path) + msgp.StringPrefixSize + len(z.Host) + msgp.Float64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *breakRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -537,8 +599,8 @@ func (z inspectRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Sync.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sync")
@@ -560,6 +622,14 @@ func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "RetainedCopies")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UnpublishedFiles)))
+	for za0001 := range z.UnpublishedFiles {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.UnpublishedFiles[za0001].Path)
+		o = msgp.AppendString(o, z.UnpublishedFiles[za0001].Host)
+		o = msgp.AppendFloat64(o, z.UnpublishedFiles[za0001].Seconds)
 	}
 	return
 }
@@ -653,6 +723,61 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnpublishedFiles")
+			return
+		}
+		if cap(z.UnpublishedFiles) >= int(zb0002) {
+			z.UnpublishedFiles = (z.UnpublishedFiles)[:zb0002]
+		} else {
+			z.UnpublishedFiles = make([]UnpublishedFile, zb0002)
+		}
+		for za0001 := range z.UnpublishedFiles {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnpublishedFiles", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.UnpublishedFiles[za0001].Path, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnpublishedFiles", za0001, "Path")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.UnpublishedFiles[za0001].Host, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnpublishedFiles", za0001, "Host")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.UnpublishedFiles[za0001].Seconds, bts, err = msgp.ReadFloat64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnpublishedFiles", za0001, "Seconds")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -667,7 +792,10 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *nodeStatus) Msgsize() (s int) {
-	s = 1 + z.Sync.Msgsize() + z.Chunks.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + z.RetainedCopies.Msgsize()
+	s = 1 + z.Sync.Msgsize() + z.Chunks.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + z.RetainedCopies.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.UnpublishedFiles {
+		s += 1 + msgp.StringPrefixSize + len(z.UnpublishedFiles[za0001].Path) + msgp.StringPrefixSize + len(z.UnpublishedFiles[za0001].Host) + msgp.Float64Size
+	}
 	return
 }
 

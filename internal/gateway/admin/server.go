@@ -19,6 +19,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
 	"duplexfs.dev/duplexfs/internal/gateway/load"
+	"duplexfs.dev/duplexfs/internal/gateway/nfs"
 	"duplexfs.dev/duplexfs/internal/gateway/ownership"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
@@ -55,6 +56,8 @@ type Server struct {
 	Resolver  *resolver.Resolver
 	Load      *load.Meter
 	Ownership *ownership.Watcher
+	// NFS is nil unless the gateway has an export.
+	NFS *nfs.Server
 	// LeaseDuration is that of hosts.
 	LeaseDuration time.Duration
 }

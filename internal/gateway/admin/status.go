@@ -46,6 +46,8 @@ type Status struct {
 	// StuckKeys is a sample of the StuckCount keys whose import or export keeps failing.
 	StuckCount uint64     `json:"stuck_count"`
 	StuckKeys  []StuckKey `json:"stuck_keys"`
+	// UnpublishedFiles has the oldest ones.
+	UnpublishedFiles []UnpublishedFile `json:"unpublished_files"`
 
 	ChunkBytes     uint64                    `json:"chunk_bytes"`
 	RetainedCopies namespace.RetentionTotals `json:"retained_copies"`
@@ -127,13 +129,14 @@ func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty
 			report.RetainedCopies.AddTotals(totals)
 		}
 	}
+	report.UnpublishedFiles = s.listUnpublishedFiles(ctx)
 	report.Sync = *s.Syncer.GetStatus(ctx)
 	return report, nil
 }
 
 // GetStatus asks every gateway directly, so it works without a quorum.
 func (c *Client) GetStatus(ctx context.Context) *Status {
-	result := &Status{Moves: []Move{}, StuckKeys: []StuckKey{}}
+	result := &Status{Moves: []Move{}, StuckKeys: []StuckKey{}, UnpublishedFiles: []UnpublishedFile{}}
 	var overview sync.WaitGroup
 	overview.Go(func() { result.Overview = shard.FetchOverview(ctx, c.router) })
 	replies := membership.CallNodes(ctx, c.router, c.router.Topology().ListNodes(), nodeTimeout, nodeStatusMethod, &wire.Empty{})
@@ -183,6 +186,7 @@ func (s *Status) addReport(report *nodeStatus) {
 	s.ExportBacklog += total.ExportBacklog
 	s.MoveBacklog += total.MoveBacklog
 	s.StuckCount += total.StuckCount
+	s.addUnpublishedFiles(report.UnpublishedFiles)
 	s.ChunkBytes += report.Chunks.ByteCount
 	for _, walk := range total.Walks {
 		s.Moves = append(s.Moves, Move{walk.Prefix, walk.Cursor})

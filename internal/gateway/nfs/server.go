@@ -75,6 +75,8 @@ type Server struct {
 	mutex    sync.Mutex
 	clients  map[uint64]*client
 	sessions map[sessionID]*protocolSession
+	// unpublishedFiles is replaced, and never changed.
+	unpublishedFiles []UnpublishedFile
 }
 
 // connection is one TCP connection of a client.
@@ -119,6 +121,7 @@ func (s *Server) Run(ctx context.Context) {
 		connections.Wait()
 	}()
 	s.tasks.Go(func() { s.watchClients(clientCtx) })
+	s.tasks.Go(func() { s.sampleDrafts(ctx) })
 	acceptedTokens := make(chan struct{}, maxConnectionCount)
 	refusedTokens := make(chan struct{}, maxRefusedConnectionCount)
 	for ctx.Err() == nil {
