@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -26,7 +27,7 @@ type verifyOptions struct {
 	clusterPath           string
 	faultPatterns         []string
 	runCount, parallelism int
-	isJSON                bool
+	isJSON, addsNFSHosts  bool
 }
 
 func init() {
@@ -58,6 +59,7 @@ Faults:
 	flags.DurationVar(&options.ThinkTime, "think-time", 40*time.Millisecond, "mean delay of each client between its actions")
 	flags.DurationVar(&options.ConvergenceTimeout, "convergence-timeout", check.ConvergenceLimit, "time that both sides have to converge after the load")
 	flags.StringSliceVar(&options.Workloads, "workloads", workload.ListDefaultNames(), "workloads to run; large-tree and race-variants run only if named")
+	flags.BoolVar(&options.addsNFSHosts, "nfs", false, "add the workload nfs: three NFS hosts for each mount")
 	flags.DurationVar(&options.IdleTime, "idle-time", 0, "time after the load for which some handles stay open and unused (default: 0s or 5m, by seed)")
 	flags.BoolVar(&options.RequireNoErrors, "require-no-errors", false, "treat each failed file operation as a violation")
 	flags.BoolVar(&options.IsStrict, "strict", false, "use mounts with --consistency=strict, and check P4 across both sides")
@@ -92,6 +94,12 @@ func runVerify(ctx context.Context, options *verifyOptions) (err error) {
 	if options.runCount < 1 || options.parallelism < 1 || options.Duration <= 0 || options.FaultInterval <= 0 || options.ThinkTime < 0 {
 		return fmt.Errorf("--runs %d, --parallel %d, --duration %s and --fault-interval %s must be positive, and --think-time %s must not be negative",
 			options.runCount, options.parallelism, options.Duration, options.FaultInterval, options.ThinkTime)
+	}
+	if options.addsNFSHosts && !slices.Contains(options.Workloads, workload.NFSName) {
+		options.Workloads = append(options.Workloads, workload.NFSName)
+	}
+	if options.IsStrict && slices.Contains(options.Workloads, workload.NFSName) {
+		return errors.New("--strict excludes the workload nfs, because NFS has no strict consistency")
 	}
 	for _, name := range options.Workloads {
 		if !slices.Contains(workload.ListNames(), name) {

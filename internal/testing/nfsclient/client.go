@@ -22,6 +22,7 @@ type Conn struct {
 	rpc    *oncrpc.Conn
 	socket net.Conn
 	header rpcv2.CallBody
+	caller rpcv2.AuthsysParms
 }
 
 // Dial connects as root.
@@ -32,14 +33,20 @@ func Dial(ctx context.Context, address string) (*Conn, error) {
 	}
 	conn := Conn{rpc: oncrpc.NewConn(socket), socket: socket}
 	go func() { _ = conn.rpc.Serve(&oncrpc.Program{}) }() // The calls report the end of the connection.
-	return conn.WithUser(0), nil
+	return conn.WithMachineName("client"), nil
 }
 
 // WithUser returns a Conn whose user and group are uid.
 func (c Conn) WithUser(uid uint32) *Conn {
-	credentials := oncrpc.EncodeSystemAuth(&rpcv2.AuthsysParms{Machinename: "client", Uid: uid, Gid: uid})
-	c.header = rpcv2.CallBody{Prog: 100003, Vers: 4, Proc: 1, Cred: credentials}
+	c.caller.Uid, c.caller.Gid = uid, uid
+	c.header = rpcv2.CallBody{Prog: 100003, Vers: 4, Proc: 1, Cred: oncrpc.EncodeSystemAuth(&c.caller)}
 	return &c
+}
+
+// WithMachineName returns a Conn that states name as that of its host.
+func (c Conn) WithMachineName(name string) *Conn {
+	c.caller.Machinename = name
+	return c.WithUser(c.caller.Uid)
 }
 
 // Close ends the connection, and leaves the state of the client on the server.

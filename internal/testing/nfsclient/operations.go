@@ -2,6 +2,7 @@ package nfsclient
 
 import (
 	"context"
+	"math"
 	"strings"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -77,6 +78,17 @@ func (f *File) WriteBytes(ctx context.Context, data []byte, offset uint64) error
 	arguments := nfsv4.Write4args{Stateid: f.StateID, Offset: offset, Stable: nfsv4.FILE_SYNC4, Data: data}
 	_, err := f.Call(ctx, &nfsv4.NfsArgop4_OP_WRITE{Opwrite: arguments})
 	return err
+}
+
+// LockFile takes the first lock of f, which is exclusive and covers every byte, and returns its stateid.
+func (f *File) LockFile(ctx context.Context) (nfsv4.Stateid4, error) {
+	locker := &nfsv4.Locker4_TRUE{OpenOwner: nfsv4.OpenToLockOwner4{OpenStateid: f.StateID}}
+	arguments := nfsv4.Lock4args{Locktype: nfsv4.WRITE_LT, Length: math.MaxUint64, Locker: locker}
+	result, err := f.Call(ctx, &nfsv4.NfsArgop4_OP_LOCK{Oplock: arguments})
+	if err != nil {
+		return nfsv4.Stateid4{}, err
+	}
+	return result.(*nfsv4.NfsResop4_OP_LOCK).Oplock.(*nfsv4.Lock4res_NFS4_OK).Resok4.LockStateid, nil
 }
 
 // Close ends the open.

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -97,6 +98,9 @@ func (r *run) executeInDirectory(ctx context.Context) (err error) {
 	config := r.Cluster
 	config.Directory, config.FaultInjection = r.report.Directory, true
 	config.Env = append([]string{testbuild.ClockVariable + "=" + r.getClockDirectory()}, config.Env...)
+	if slices.Contains(r.Workloads, workload.NFSName) {
+		config.NFSExport = devcluster.LoopbackExport
+	}
 	if r.IsStrict {
 		config.MountArgs = append([]string{"--consistency=strict"}, config.MountArgs...)
 	}
@@ -172,7 +176,7 @@ func (r *run) startClients(info *devcluster.Info) error {
 	r.reader.retainedBucket = s3client.New(info, keymap.RetainedPrefix+rootDirectory+"/")
 	r.clients, err = workload.Start(workload.Config{
 		Seed: r.Seed, Names: r.Workloads, Mounts: info.Mounts, RootDirectory: rootDirectory,
-		Bucket: r.reader.bucket, Recorder: r.recorder, ThinkTime: r.ThinkTime,
+		Bucket: r.reader.bucket, Recorder: r.recorder, ThinkTime: r.ThinkTime, NFSAddresses: info.NFSAddresses,
 	})
 	return err
 }

@@ -97,6 +97,13 @@ func TestVariantsOfRacesKeepTheConflictRule(t *testing.T) {
 	require.Positive(t, report.CheckCounts[check.Durability])
 }
 
+func TestNFSHostsKeepThePromisesBesideMounts(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig(t, 1, "none")
+	config.Workloads, config.Duration = []string{"register", "locked", "shared", workload.NFSName}, 5*time.Second
+	requireSuccess(t, Run(t.Context(), config))
+}
+
 func TestLateRenamesKeepTheConflictRule(t *testing.T) {
 	t.Parallel()
 	config := newTestConfig(t, 1, "none")

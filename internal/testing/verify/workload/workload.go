@@ -35,6 +35,8 @@ const (
 type Config struct {
 	Seed   uint64
 	Mounts []devcluster.MountInfo
+	// NFSAddresses has the servers of the workload NFSName.
+	NFSAddresses []string
 	// Names is a subset of ListNames.
 	Names []string
 	// RootDirectory is an existing, empty directory on the mounts. Bucket is limited to its prefix.
@@ -91,6 +93,7 @@ var loopsByName = map[string]func(w *Workload, host int, name string){
 	raceVariantsName: func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runRaceVariant) },
 
 	lateRenameName: (*Workload).addLateRenames,
+	NFSName:        (*Workload).addNFSHosts,
 
 	largeTreeName: (*Workload).addLargeTree,
 	"idle":        (*Workload).addIdleHandles,
@@ -133,10 +136,10 @@ func ListNames() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(loopsByName)), func(name string) bool { return name == string(history.Database) && database.LinkedDriver == nil })
 }
 
-// ListDefaultNames omits the workloads that multiply the time or the disk use of a run.
+// ListDefaultNames omits the workloads that multiply the time or the disk use of a run, or need an NFS export.
 func ListDefaultNames() []string {
 	return slices.DeleteFunc(ListNames(), func(name string) bool {
-		return name == largeTreeName || name == raceVariantsName || name == lateRenameName
+		return name == largeTreeName || name == raceVariantsName || name == lateRenameName || name == NFSName
 	})
 }
 
