@@ -84,7 +84,7 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		CheckOwnership: func() error { return client.GetOwnership().Refusal },
 	})
 	nfsServer, err := nfs.NewServer(config.NFS, nfs.Gateway{
-		Router: node.Router(), AwaitClusterID: node.AwaitClusterID, LeaseDuration: config.LeaseDuration,
+		Router: node.Router(), Mux: node.Mux(), AwaitClusterID: node.AwaitClusterID, LeaseDuration: config.LeaseDuration,
 	})
 	if err != nil {
 		return err

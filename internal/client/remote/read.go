@@ -209,13 +209,20 @@ func (r blockReader) loadBlock(ctx context.Context, block *cacheEntry, extent *m
 	}
 	var data []byte
 	var ownsData bool
-	err := router.Route(ctx, r.client.spreadShard(request.GetShard(), stripe), func(conn *rpc.Conn) error {
+	readFrom := func(conn *rpc.Conn) error {
 		reply, err := mountrpc.ReadExtent.Call(ctx, conn, request)
 		if err == nil {
 			data, ownsData = reply.Data, !conn.IsLocal() // A gateway in this process shares its own cache.
 		}
 		return err
-	})
+	}
+	// Every gateway reads a chunk from its nearest copy. A range of an object is cached only by the leader of shard.
+	shard, local := r.client.spreadShard(request.GetShard(), stripe), r.client.config.LocalGateway
+	prefersLocal := local != nil && (extent.Chunk != nil || router.GetLeader(shard) == local.Identity().NodeID)
+	var err error
+	if !prefersLocal || readFrom(local) != nil {
+		err = router.Route(ctx, shard, readFrom)
+	}
 	if err == nil && uint64(len(data)) != key.length {
 		err = status.Errorf(status.DataLoss, "a read of %d bytes returned %d", key.length, len(data))
 	}

@@ -60,6 +60,8 @@ type Gateway struct {
 	Router         *membership.Router
 	AwaitClusterID func(context.Context) (uint64, error)
 	LeaseDuration  time.Duration
+	// Mux has the handlers of the gateway.
+	Mux *rpc.Mux
 }
 
 // Server is the NFS service of one gateway.
@@ -195,10 +197,11 @@ func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) 
 	if err != nil {
 		return err
 	}
-	credentials, err := s.Router.Credentials().Delegate(pki.Identity{
+	identity := pki.Identity{
 		Role: pki.RoleHost, Name: c.hostName,
 		Prefix: c.export.prefix, ReadOnly: c.export.isReadOnly, RootSquash: !c.export.trustsRoot,
-	})
+	}
+	credentials, err := s.Router.Credentials().Delegate(identity)
 	if err != nil {
 		return err
 	}
@@ -209,6 +212,8 @@ func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) 
 		Config:     remote.Config{Timeout: callTimeout, CacheBytes: cacheBytesPerClient, AwaitHost: c.awaitPresence},
 		KeepsViews: true,
 	}
+	identity.NodeID = s.Router.Credentials().Identity().NodeID // as on a delegated connection
+	config.LocalGateway = rpc.NewLocalConn(s.Mux, identity)
 	config.Claim = &protocol.HostClaim{
 		Key: xxhash.Sum64String(c.owner.name), Boot: binary.BigEndian.Uint64(c.verifier[:]), Claimant: c.instanceID,
 	}
