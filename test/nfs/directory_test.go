@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -22,7 +23,7 @@ func (f *fixture) deleteLastKey(key, directory string) {
 		if os.IsNotExist(err) {
 			return nil
 		}
-		return fmt.Errorf("stat of directory %s returned %v", directory, err)
+		return cmp.Or(err, fmt.Errorf("directory %s exists", directory))
 	})
 }
 
@@ -125,8 +126,11 @@ func TestDirectoryRenameUnderPutsLosesNoObject(t *testing.T) {
 			counts[name]++
 			body, err := f.bucket.GetObject(t.Context(), directory+"/"+name, "")
 			err = compareContent(name, body, err)
-			if err != nil || directory == "old" && !strings.HasPrefix(name, "put-") {
-				return fmt.Errorf("file %s/%s was not moved, or differs from its object: %v", directory, name, err)
+			if err != nil {
+				return fmt.Errorf("object %s/%s: %w", directory, name, err)
+			}
+			if directory == "old" && !strings.HasPrefix(name, "put-") {
+				return fmt.Errorf("file old/%s was not moved", name)
 			}
 		}
 		if !maps.Equal(counts, expectedCounts) {
