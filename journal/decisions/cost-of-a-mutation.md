@@ -31,7 +31,7 @@ p99 figures seconds long, so only pairs of runs mean anything. *Mix* is 450 edit
 
 The first version counted the wait for a lock as a pause, and paced the messages of an urgent rename. `bench operations` then had 436 lock handovers/s against 997 without pacing,
 and 837 renames across directories against 1,473. With both fixed, two pairs gave 903 and 662 against 760 and 907, and 1,423 and 1,156 against 1,293 and 1,723.
-`bench small-files` was 19 to 25% slower with the first version in one pair, in which reads were also 4 to 20% slower.
+`bench small-files`, with and without pacing in two pairs: 2,600 and 2,940 creates/s against 2,260 and 2,600; 6,920 and 5,150 unlinks/s against 5,990 and 7,990. That is within the noise.
 
 A node could already start its round early when a peer's frame arrived, but hardly any sync was shared: in the next round its own timer raced that peer's frame. It now waits 1 ms longer after it has joined.
 
