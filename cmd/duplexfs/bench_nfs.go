@@ -39,7 +39,8 @@ func init() {
 	flags.IntVar(&config.WorkerCount, "workers", 24, "number of requests in progress")
 	flags.IntVar(&config.FileCount, "files", 2000, "number of 16 KiB files")
 	flags.DurationVar(&config.Duration, "duration", 10*time.Second, "length of each phase that reads")
-	flags.StringVar(&serverAddress, "server", "", "HOST:PORT of another NFS server, whose root lets root write from any port")
+	flags.StringVar(&serverAddress, "server", "",
+		"HOST:PORT of another NFS server, whose root lets root write from any port")
 	flags.IntVar(&serverPID, "server-pid", 0, "process of --server on this machine, to measure its CPU")
 	command.MarkFlagsMutuallyExclusive("server", "cluster")
 }

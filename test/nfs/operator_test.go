@@ -41,7 +41,8 @@ func (f *fixture) waitForUnpublishedFile(name, hostName string) {
 			Files []admin.UnpublishedFile `json:"unpublished_files"`
 		}
 		err := json.Unmarshal(output, &report)
-		index := slices.IndexFunc(report.Files, func(file admin.UnpublishedFile) bool { return file.Path == f.name+"/"+name })
+		index := slices.IndexFunc(report.Files,
+			func(file admin.UnpublishedFile) bool { return file.Path == f.name+"/"+name })
 		if err == nil && (index < 0 && hostName != "" || index >= 0 && report.Files[index].Host != hostName) {
 			err = fmt.Errorf("status lists %v, expected host %q for %s", report.Files, hostName, name)
 		}

@@ -8,7 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple nodeStatus UnpublishedFile PathStatus pathRequest inspectRequest compareRequest compareReply resolveRequest Resolution breakRequest
+//msgp:vartuple nodeStatus UnpublishedFile PathStatus pathRequest inspectRequest compareRequest compareReply
+//msgp:vartuple resolveRequest Resolution breakRequest
 
 type nodeStatus struct {
 	Sync   reconcile.NodeStatus

@@ -68,9 +68,9 @@ func Run(ctx context.Context, info *devcluster.Info, config Config) (Report, err
 	if len(info.NFSAddresses) == 0 {
 		return nil, fmt.Errorf("the cluster has no nfs_addresses: start it with --nfs")
 	}
-	if config.ClientCount < 1 || config.WorkerCount < config.ClientCount || config.FileCount < 1 || config.Duration <= 0 {
-		return nil, fmt.Errorf("--clients %d, --files %d and --duration %s must be positive, and --workers %d at least "+
-			"--clients", config.ClientCount, config.FileCount, config.Duration, config.WorkerCount)
+	if min(config.ClientCount, config.FileCount) < 1 || config.WorkerCount < config.ClientCount || config.Duration < 1 {
+		return nil, fmt.Errorf("--clients %d, --files %d and --duration %s must be positive, and --workers %d at "+
+			"least --clients", config.ClientCount, config.FileCount, config.Duration, config.WorkerCount)
 	}
 	r := &run{Config: config, info: info, content: make([]byte, blockBytes+config.FileCount+blockCount),
 		report: Report{}}
@@ -242,7 +242,8 @@ func (r *run) readBlock(ctx context.Context, w *worker, index int) error {
 func checkBytes(ctx context.Context, file *nfsclient.File, offset uint64, expected []byte) error {
 	actual, err := file.ReadBytes(ctx, offset, uint32(len(expected)))
 	if err == nil && !bytes.Equal(actual, expected) {
-		err = fmt.Errorf("the %d bytes at offset %d differ from the %d written there", len(actual), offset, len(expected))
+		err = fmt.Errorf("the %d bytes at offset %d differ from the %d written there",
+			len(actual), offset, len(expected))
 	}
 	return err
 }

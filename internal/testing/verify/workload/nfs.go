@@ -117,7 +117,8 @@ func (h *nfsHost) openFile(filePath string, access uint32) (*nfsclient.File, err
 	arguments := nfsv4.Open4args{ShareAccess: access, Claim: &nfsv4.OpenClaim4_CLAIM_NULL{File: path.Base(filePath)}}
 	if access == nfsv4.OPEN4_SHARE_ACCESS_WRITE {
 		attributes := nfsv4.Fattr4{
-			Attrmask: []uint32{0, 1 << (nfsv4.FATTR4_MODE - 32)}, AttrVals: binary.BigEndian.AppendUint32(nil, nfsFileMode),
+			Attrmask: []uint32{0, 1 << (nfsv4.FATTR4_MODE - 32)},
+			AttrVals: binary.BigEndian.AppendUint32(nil, nfsFileMode),
 		}
 		arguments.Openhow = &nfsv4.Openflag4_OPEN4_CREATE{How: &nfsv4.Createhow4_GUARDED4{Createattrs: attributes}}
 	}
