@@ -1,6 +1,20 @@
 # Standard runs on the way to the peak
 
-[docs/performance.md](../../docs/performance.md) has the current figures. These are the earlier ones, on 32 cores with 400 mounts.
+[docs/performance.md](../../docs/performance.md) has the current figures. These are the others, on 32 cores with 400 mounts.
+
+## Above 0.3x
+
+Runs of 60 s of `e4fef75` on a development machine, without an alternating baseline. None had a violation or a failed operation.
+
+| Load | Within the limits | p99 of save, `stat`, cached read in ms | Gateways, mounts, store, generator in µs |
+|---|---|---|---|
+| 0.4x | yes | 14.6, 7.0, 8.8 | 264, 288, 126, 137 |
+| 0.4x | no | 23.8, 17.3, 17.8 | 285, 318, 139, 148 |
+| 0.4x | yes | 14.3, 7.8, 9.5 | 280, 302, 132, 141 |
+| 0.5x | no | 30.1, 19.6, 18.9 | 240, 269, 113, 127 |
+| 0.5x, `--pin-hosts` | no | 34.3, 30.1, 39.7 | 257, 205, 116, 105 |
+
+The unpinned 0.5x used 22.4 cores. About half of its seconds had a `stat` p99 under 10 ms, and five had 43 to 81 ms. The cause of those stalls was not traced.
 
 ## While cheap imports landed
 
