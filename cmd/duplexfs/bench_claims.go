@@ -53,6 +53,7 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 	// Pinning saves about a tenth of the CPU time of mounts and generator. It is off because a pinned mount waits while
 	// other cores are idle, so use it on a saturated machine. See journal/decisions/generator-cpu.md.
 	flags.BoolVar(&config.PinsHosts, "pin-hosts", false, "run each mount, and the calls of its host, on one core")
+	flags.IntVar(&config.PinnedCoreCount, "pinned-cores", 0, "with --pin-hosts: use only this many cores (default all)")
 	flags.BoolVar(&config.Sparse, "sparse", false, "prepare only the documents that the schedule uses; implied without enough --seed-objects")
 	flags.BoolVar(&config.SkipPreparation, "skip-preparation", false, "do not list the directories first, because an earlier run has")
 	flags.IntVar(&config.GeneratorCount, "generators", 1, "number of processes that share the load, each with its own mounts")

@@ -76,6 +76,8 @@ type Config struct {
 	OwnsProcess bool
 	// PinsHosts runs each mount, and the calls of its host, on one core during the load.
 	PinsHosts bool
+	// PinnedCoreCount, if not 0, is the number of cores that those share.
+	PinnedCoreCount int
 	// ProfileDirectory, if set, receives the files of bench.RecordProfiles.
 	ProfileDirectory string
 	// DuringLoad, if set, runs beside the load. Its context ends with the schedule.
@@ -94,6 +96,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("the in-process host count is %d, expected 0 to %d", c.InProcessHostCount, maxHostCount)
 	case c.InProcessHostCount > 0 && c.PinsHosts:
 		return errors.New("in-process hosts have no mount to pin")
+	case c.PinnedCoreCount < 0 || c.PinnedCoreCount > 0 && !c.PinsHosts:
+		return fmt.Errorf("the pinned core count is %d, expected a positive count with --pin-hosts", c.PinnedCoreCount)
 	case c.getHostCount() == 0:
 		return errors.New("the cluster has no mounts")
 	case !(c.FileLoad > 0 && c.ObjectLoad > 0) || c.Duration <= 0:

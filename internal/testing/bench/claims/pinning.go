@@ -1,6 +1,7 @@
 package claims
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -16,6 +17,10 @@ func (g *generator) pinMounts() (cores []int, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if g.config.PinnedCoreCount > len(cores) {
+		return nil, fmt.Errorf("the pinned core count is %d, expected at most %d", g.config.PinnedCoreCount, len(cores))
+	}
+	cores = cores[len(cores)-cmp.Or(g.config.PinnedCoreCount, len(cores)):]
 	for index, mount := range g.config.Cluster.Mounts {
 		err = bench.SetProcessCores(mount.PID, cores[index%len(cores):][:1])
 		if err != nil {
@@ -25,11 +30,13 @@ func (g *generator) pinMounts() (cores []int, err error) {
 	return cores, nil
 }
 
-func (g *generator) unpinMounts(cores []int) {
+func (g *generator) unpinMounts(pinnedCores []int) {
+	if len(pinnedCores) == 0 {
+		return
+	}
+	cores, _ := bench.ListCores() // It has succeeded in pinMounts.
 	for _, mount := range g.config.Cluster.Mounts {
-		if len(cores) > 0 {
-			_ = bench.SetProcessCores(mount.PID, cores) // A scenario can have ended the mount.
-		}
+		_ = bench.SetProcessCores(mount.PID, cores) // A scenario can have ended the mount.
 	}
 }
 
