@@ -34,8 +34,11 @@ const (
 
 var (
 	sharedDirectory string
-	getGuest        = sync.OnceValues(func() (*nfsguest.Guest, error) { return nfsguest.Start(sharedDirectory) })
-	sharedCluster   struct {
+	processorCount  = flag.Int("guest-processors", 1, "the number of processors of the guest")
+	getGuest        = sync.OnceValues(func() (*nfsguest.Guest, error) {
+		return nfsguest.Start(sharedDirectory, *processorCount)
+	})
+	sharedCluster struct {
 		sync.Mutex
 		*devcluster.Cluster
 	}
@@ -43,8 +46,9 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	// Several tests wait for a lease, and the guest has one processor anyway. The command line overrides this.
+	// Several tests wait for a lease. The command line overrides this.
 	err := flag.Set("test.parallel", "8")
+	flag.Parse()
 	if err == nil {
 		sharedDirectory, err = os.MkdirTemp("", "duplexfs-nfs-")
 	}

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/testing/nfsclient"
 )
 
@@ -143,4 +145,21 @@ func TestOversizedRecordEndsItsConnectionBeforeItsBody(t *testing.T) {
 	require.NoError(t, binary.Write(socket, binary.BigEndian, uint32(1<<31|2<<20)))
 	_, err = io.ReadAll(socket)
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestHandleOfADirectoryThatNeverExistedIsStale(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("file", "content")
+	client := f.connectClient(f.cluster.Info.NFSAddresses[0])
+	// The offset is that of the directory's id in each kind of handle.
+	for path, offset := range map[string]int{f.name: 2, f.name + "/file": 10} {
+		handle := f.lookupPath(client, path)
+		fields, checksum := handle[:len(handle)-4], handle[len(handle)-4:]
+		clusterPart := binary.BigEndian.Uint32(checksum) ^ uint32(xxhash.Sum64(fields))
+		id := model.InodeID(binary.BigEndian.Uint64(fields[offset:]))
+		binary.BigEndian.PutUint64(fields[offset:], uint64(model.MakeInodeID(id.Home(), id.Allocator(), 1<<30)))
+		binary.BigEndian.PutUint32(checksum, clusterPart^uint32(xxhash.Sum64(fields)))
+		_, err := client.Call(t.Context(), nfsclient.PutHandle(handle), &nfsv4.NfsArgop4_OP_ACCESS{})
+		requireStatus(t, nfsv4.NFS4ERR_STALE, err)
+	}
 }

@@ -168,3 +168,19 @@ func TestPermissionsFollowTheUser(t *testing.T) {
 		assert_equal(os.stat("program").st_mode, 0o100777)`)
 	f.requireContent("program", "codemore")
 }
+
+func TestWriteOnlyOpenDoesNotJoinAnEditInPlace(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("report", "aaaaaaaa")
+	f.mountHost(2).runSource(`
+		first = os.open("report", os.O_WRONLY)
+		os.write(first, b"bbbb")
+		os.fsync(first)
+		second = os.open("report", os.O_WRONLY)
+		os.write(second, b"cc")
+		os.close(second)
+		assert_equal(read_file("report"), "ccaaaaaa")
+		os.close(first)`)
+	f.waitForConflictCopy("bbbbaaaa")
+	f.requireContent("report", "ccaaaaaa")
+}

@@ -24,6 +24,8 @@ type CreateRequest struct {
 	LastRead  LastRead
 	// RestoresDirectory says that Attributes are those of a former directory at Location, so root squashing keeps their owner.
 	RestoresDirectory bool
+	// CallID, unless 0, identifies the request of an NFS host that has caused this one: see Inventory.AppliedCalls.
+	CallID uint64
 }
 
 // SaveRequest publishes the changes that a handle made to revision Base.
@@ -223,6 +225,8 @@ type RemoveRequest struct {
 	EarlierRotated *ReadPosition
 	// LastRead omits the reads that the host only suspects. An object write that follows it is kept as a conflict copy.
 	LastRead LastRead
+	// CallID is that of CreateRequest.
+	CallID uint64
 }
 
 // ReadPosition says that a host has read the first Size bytes of Revision, or of an extension of it.
@@ -254,6 +258,8 @@ type RenameRequest struct {
 	IncompleteRead *ReadPosition
 	// CheckID is the EarlyCheckRequest.ID of Source, or 0.
 	CheckID uint64
+	// CallID is that of CreateRequest.
+	CallID uint64
 }
 
 // EarlierImport states that the host had seen the object write ImportIndex before it created Inode.

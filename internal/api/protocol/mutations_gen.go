@@ -146,8 +146,8 @@ func (z AttributeMask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -178,6 +178,7 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.RestoresDirectory)
+	o = msgp.AppendUint64(o, z.CallID)
 	return
 }
 
@@ -274,6 +275,14 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -288,7 +297,7 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CreateRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.SymlinkTarget) + msgp.BoolSize + msgp.Uint32Size + z.LastRead.Msgsize() + msgp.BoolSize
+	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.SymlinkTarget) + msgp.BoolSize + msgp.Uint32Size + z.LastRead.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -750,8 +759,8 @@ func (z *ReadPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -823,6 +832,7 @@ func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LastRead")
 		return
 	}
+	o = msgp.AppendUint64(o, z.CallID)
 	return
 }
 
@@ -1066,6 +1076,14 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1097,15 +1115,15 @@ func (z *RemoveRequest) Msgsize() (s int) {
 	} else {
 		s += 1 + z.EarlierRotated.Inode.Msgsize() + z.EarlierRotated.Revision.Msgsize() + msgp.Uint64Size
 	}
-	s += z.LastRead.Msgsize()
+	s += z.LastRead.Msgsize() + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1159,6 +1177,7 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.IncompleteRead.Size)
 	}
 	o = msgp.AppendUint64(o, z.CheckID)
+	o = msgp.AppendUint64(o, z.CallID)
 	return
 }
 
@@ -1366,6 +1385,14 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1386,7 +1413,7 @@ func (z *RenameRequest) Msgsize() (s int) {
 	} else {
 		s += 1 + z.IncompleteRead.Inode.Msgsize() + z.IncompleteRead.Revision.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

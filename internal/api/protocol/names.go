@@ -29,6 +29,8 @@ type LinkRequest struct {
 	Location model.Location
 	LastRead LastRead
 	User     model.User
+	// CallID is that of CreateRequest.
+	CallID uint64
 }
 
 func (r *AwaitNameRequest) GetShard() statemachine.ShardID     { return r.Location.Directory.Home() }

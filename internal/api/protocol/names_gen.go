@@ -67,8 +67,8 @@ func (z *AwaitNameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -90,6 +90,7 @@ func (z *LinkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, uint32(z.User))
+	o = msgp.AppendUint64(o, z.CallID)
 	return
 }
 
@@ -146,6 +147,14 @@ func (z *LinkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -160,7 +169,7 @@ func (z *LinkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LinkRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.File.Msgsize() + z.Location.Msgsize() + z.LastRead.Msgsize() + msgp.Uint32Size
+	s = 1 + z.ID.Msgsize() + z.File.Msgsize() + z.Location.Msgsize() + z.LastRead.Msgsize() + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 

@@ -13,7 +13,7 @@ import (
 // lease, with the locks and the staged drafts. The earlier client can then change nothing.
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple HostClaim InventoryRequest Inventory HeldLock CreatedFile Draft
+//msgp:vartuple HostClaim InventoryRequest Inventory HeldLock CreatedFile Draft AppliedCall
 //msgp:replace statemachine.ShardID with:uint32
 
 // adoptionShift leaves a request slot 2^40 sequence numbers between two adoptions.
@@ -53,6 +53,14 @@ type Inventory struct {
 	More bool
 	// NameChanges has the DigestNameChange of each removal and rename that is the last request of its slot.
 	NameChanges []uint64
+	// AppliedCalls has the successful requests with a CallID that are the last of their slots.
+	AppliedCalls []AppliedCall
+}
+
+// AppliedCall is a change of a name of Inode.
+type AppliedCall struct {
+	CallID uint64
+	Inode  model.InodeID
 }
 
 // DigestNameChange identifies the rename of source to target, or its removal if target is zero.

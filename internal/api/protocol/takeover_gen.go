@@ -8,6 +8,63 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AppliedCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.CallID)
+	o, err = z.Inode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inode")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AppliedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Inode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AppliedCall) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Inode.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CreatedFile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -256,8 +313,8 @@ func (z *HostClaim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Locks)))
 	for za0001 := range z.Locks {
 		// array header, size 2
@@ -299,6 +356,17 @@ func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.NameChanges)))
 	for za0004 := range z.NameChanges {
 		o = msgp.AppendUint64(o, z.NameChanges[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AppliedCalls)))
+	for za0005 := range z.AppliedCalls {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.AppliedCalls[za0005].CallID)
+		o, err = z.AppliedCalls[za0005].Inode.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "AppliedCalls", za0005, "Inode")
+			return
+		}
 	}
 	return
 }
@@ -482,6 +550,53 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AppliedCalls")
+			return
+		}
+		if cap(z.AppliedCalls) >= int(zb0009) {
+			z.AppliedCalls = (z.AppliedCalls)[:zb0009]
+		} else {
+			z.AppliedCalls = make([]AppliedCall, zb0009)
+		}
+		for za0005 := range z.AppliedCalls {
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AppliedCalls", za0005)
+				return
+			}
+			for zb0010 > 0 {
+				z.AppliedCalls[za0005].CallID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AppliedCalls", za0005, "CallID")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				bts, err = z.AppliedCalls[za0005].Inode.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AppliedCalls", za0005, "Inode")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -508,7 +623,10 @@ func (z *Inventory) Msgsize() (s int) {
 	for za0003 := range z.Drafts {
 		s += 1 + z.Drafts[za0003].Request.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.NameChanges) * (msgp.Uint64Size))
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.NameChanges) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0005 := range z.AppliedCalls {
+		s += 1 + msgp.Uint64Size + z.AppliedCalls[za0005].Inode.Msgsize()
+	}
 	return
 }
 

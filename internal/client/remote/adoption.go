@@ -54,6 +54,7 @@ func (c *Client) FetchInventory(ctx context.Context, held *Lease) (*protocol.Inv
 				inventory.CreatedFiles = append(inventory.CreatedFiles, page.CreatedFiles...)
 				inventory.Drafts = append(inventory.Drafts, page.Drafts...)
 				inventory.NameChanges = append(inventory.NameChanges, page.NameChanges...)
+				inventory.AppliedCalls = append(inventory.AppliedCalls, page.AppliedCalls...)
 				mutex.Unlock()
 				if !page.More {
 					return nil

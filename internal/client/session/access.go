@@ -2,16 +2,18 @@ package session
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // An object write gives an inode content that the openers of its handles may never have been allowed to read, for
 // example when a public temporary file loses its rename to a private object. So a handle crosses an import only if its
-// name and permissions are those of its open, or its opener could open the file now.
+// name and permissions are those of its open, or its openers could open the file now.
 
 // Opener is the caller of an open at OpenTime, on clock.Now. Its actor can have ended, and its ids been reused.
 type Opener struct {
@@ -29,11 +31,21 @@ func (s *Session) SetAccessCheck(check AccessCheck) { s.accessCheck = check }
 // accessState is the part of a handle that describes its last successful access check, which begins as its open.
 type accessState struct {
 	opener Opener
+	// otherOpeners has one for each further user and group that has reopened the handle.
+	otherOpeners []Opener
 	// access is what the opens of the handle need.
 	access         uint32
 	location       model.Location
 	permissions    model.Attributes
 	importRevision model.Revision
+}
+
+// addOpener follows the reopening of the handle by caller, who then reads whatever it advances to.
+func (a *accessState) addOpener(caller Caller) {
+	isSame := func(known Opener) bool { return known.User == caller.User && known.Group == caller.Group }
+	if !isSame(a.opener) && !slices.ContainsFunc(a.otherOpeners, isSame) {
+		a.otherOpeners = append(a.otherOpeners, Opener{caller, clock.Now()})
+	}
 }
 
 // needsAccessCheck reports whether h must not advance to newer before checkAccess.
@@ -61,11 +73,17 @@ func (h *openHandle) checkAccess(ctx context.Context, newer *model.Stat) (isPerm
 		if err != nil || entry.Snapshot.Stat.Inode != inode {
 			return
 		}
-		isPermitted = s.accessCheck(checked.opener, &entry.Snapshot.Stat, checked.access)
-		if isPermitted && location != checked.location {
-			isPermitted, err = s.checkPathAccess(ctx, checked.opener, location.Directory)
+		for _, opener := range append([]Opener{checked.opener}, checked.otherOpeners...) {
+			isPermitted = s.accessCheck(opener, &entry.Snapshot.Stat, checked.access)
+			if isPermitted && location != checked.location {
+				isPermitted, err = s.checkPathAccess(ctx, opener, location.Directory)
+			}
+			if !isPermitted {
+				return
+			}
 		}
 	})
+	isPermitted = isPermitted && len(h.access.otherOpeners) == len(checked.otherOpeners)
 	if isPermitted {
 		stat := &entry.Snapshot.Stat
 		h.access.location, h.access.permissions = location, stat.Attributes.GetPermissions()

@@ -25,6 +25,8 @@ type OpenOptions struct {
 	// OnChange, if not nil, is called when GetStat or Refresh may give another result, other than by a write through
 	// the same handle. It runs under the Session's mutex, so it must neither block nor call the Session.
 	OnChange func()
+	// CallID is that of protocol.CreateRequest.
+	CallID uint64
 }
 
 // OpenFile opens the newest revision of a file.
@@ -199,7 +201,7 @@ func (s *Session) CreateFile(
 	ctx := s.remote.NewCallContext()
 	request := &protocol.CreateRequest{
 		Location: location, Kind: model.KindFile, Attributes: attributes, User: caller.User,
-		Exclusive: true, Resumable: !options.Exclusive,
+		Exclusive: true, Resumable: !options.Exclusive, CallID: options.CallID,
 	}
 	target := s.describeTarget(caller, location)
 	request.LastRead = target.lastRead
@@ -297,6 +299,7 @@ func (f *File) Reopen(caller Caller, options OpenOptions) (*File, error) {
 		opened.close()
 		return nil, s.finishCall(caller, err)
 	}
+	f.handle.access.addOpener(caller)
 	return opened, nil
 }
 

@@ -27,6 +27,19 @@ func (m *boundedMap[Key, Value]) findValue(key Key) (value Value, isFound bool) 
 	return value, isFound
 }
 
+// takeValue is findValue that also deletes the entry.
+func (m *boundedMap[Key, Value]) takeValue(key Key) (value Value, isFound bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	value, isFound = m.current[key]
+	if !isFound {
+		value, isFound = m.previous[key]
+	}
+	delete(m.current, key)
+	delete(m.previous, key)
+	return value, isFound
+}
+
 func (m *boundedMap[Key, Value]) setValue(key Key, value Value) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -49,24 +49,30 @@ type client struct {
 	verifier   [8]byte
 	hostName   string
 	export     *export
+	// preservesUnlinked means that it sends no silly rename for the unlink of an open file.
+	preservesUnlinked bool
 
 	// creationMutex serializes CREATE_SESSION and the end of the client, and guards the next two fields.
 	creationMutex    sync.Mutex
 	creationSequence uint32
 	lastCreation     *nfsv4.CreateSession4resok
 	// These are set before isConfirmed, which the mutex of the server guards with sessions.
-	clusterID   uint64
-	core        *session.Session
-	remote      *remote.Client
-	router      *membership.Router
-	isConfirmed bool
-	sessions    []*protocolSession
+	clusterID    uint64
+	core         *session.Session
+	remote       *remote.Client
+	router       *membership.Router
+	appliedCalls map[uint64]model.InodeID
+	isConfirmed  bool
+	sessions     []*protocolSession
 
 	// takeover is nil once the client has finished its reclaims.
 	takeover        atomic.Pointer[takeover]
 	lastNameChanges lastNameChanges
 
 	directories *boundedMap[model.InodeID, knownDirectory]
+	openers     *boundedMap[openerKey, user]
+	// replacements maps the id of a directory to its *replacement.
+	replacements sync.Map
 	// longNames has the names that do not fit their file handles.
 	longNames *boundedMap[fileHandle, string]
 
@@ -171,9 +177,11 @@ func (c *compound) registerClient(arguments *nfsv4.ExchangeId4args) (found *clie
 		server: s, id: xxhash.Sum64String(owner.address.String() + owner.name + string(verifier[:])),
 		instanceID: makeRandomID(), owner: owner, verifier: verifier, hostName: c.formatHostName(),
 		export: c.conn.export, openTable: newOpenTable(),
-		directories:   newBoundedMap[model.InodeID, knownDirectory](maxKnownDirectoryCount),
-		redirectTimes: newBoundedMap[model.FileRef, time.Duration](maxRedirectCount),
-		longNames:     newBoundedMap[fileHandle, string](maxLongNameCount),
+		preservesUnlinked: preservesUnlinked(arguments.EiaClientImplId),
+		openers:           newBoundedMap[openerKey, user](maxOpenerCount),
+		directories:       newBoundedMap[model.InodeID, knownDirectory](maxKnownDirectoryCount),
+		redirectTimes:     newBoundedMap[model.FileRef, time.Duration](maxRedirectCount),
+		longNames:         newBoundedMap[fileHandle, string](maxLongNameCount),
 	}
 	s.clients[found.id] = found
 	return found, false, nil

@@ -36,6 +36,11 @@ type compound struct {
 	slot      *slot
 	mustCache bool
 	replay    []byte
+	// callID and operations, which follow the SEQUENCE, identify the request: see retransmission.go.
+	callID     uint64
+	operations []byte
+	// ownReplacement is that which this request finishes, or nil.
+	ownReplacement *replacement
 
 	current, saved object
 	// failureResults, if not nil, follows the status of the operation that has failed.

@@ -8,6 +8,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/nfs/oncrpc"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const (
@@ -150,5 +151,21 @@ func (c *compound) putFileHandle(encoded []byte) error {
 		return errStale
 	}
 	c.current = object{handle: handle}
-	return nil
+	return c.client.checkDirectoryID(handle)
+}
+
+// checkDirectoryID refuses a forged handle whose directory has never existed, for which a lookup would wait.
+func (c *client) checkDirectoryID(handle fileHandle) error {
+	if handle.kind == model.KindDirectory {
+		return nil // Its resolution is that check.
+	}
+	_, isKnown := c.directories.findValue(handle.location.Directory)
+	if isKnown || c.findView(handle) != nil {
+		return nil
+	}
+	_, err := c.resolveDirectory(handle.location.Directory)
+	if status.Is(err, status.InvalidArgument) {
+		return errStale
+	}
+	return nil // The file can have left a directory that is gone.
 }

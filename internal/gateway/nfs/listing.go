@@ -96,6 +96,7 @@ func (c *compound) readDirectory(arguments *nfsv4.Readdir4args) error {
 		c.reply.AppendUint32(0, 0, 0, 1) // the cookie verifier, no entry, and the end of the listing
 		return nil
 	}
+	c.awaitReplacement(c.current.stat.Inode, "")
 	request := &protocol.ReadDirectoryRequest{
 		Directory: c.current.stat.Inode, Limit: min(1+arguments.Maxcount/minEntryBytes, maxListedCount),
 	}

@@ -18,12 +18,16 @@ var (
 	errorCounters = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "duplexfs_nfs_errors_total", Help: "NFS operations with another status than NFS4_OK.",
 	}, []string{"status"})
+	repetitionCounter = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_nfs_repeated_changes_total",
+		Help: "Changes of names that an NFS host has repeated after a takeover, and that had already applied.",
+	})
 	// counterByOperation spares each operation the hashing of its label.
 	counterByOperation = map[nfsv4.NfsOpnum4]prometheus.Counter{}
 )
 
 var registerMetrics = sync.OnceFunc(func() {
-	prometheus.MustRegister(clientGauge, operationCounters, errorCounters)
+	prometheus.MustRegister(clientGauge, operationCounters, errorCounters, repetitionCounter)
 	for number, name := range nfsv4.NfsOpnum4_name {
 		counterByOperation[number] = operationCounters.WithLabelValues(strings.TrimPrefix(name, "OP_"))
 	}

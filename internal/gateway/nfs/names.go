@@ -23,7 +23,7 @@ func (c *compound) recordEntryChange(directory *object, changeTime int64) nfsv4.
 }
 
 func (c *compound) createEntry(arguments *nfsv4.Create4args) error {
-	request := &protocol.CreateRequest{}
+	request := &protocol.CreateRequest{CallID: c.callID}
 	switch arguments.Objtype.GetType() {
 	case nfsv4.NF4DIR:
 		request.Kind = model.KindDirectory
@@ -49,13 +49,17 @@ func (c *compound) createEntry(arguments *nfsv4.Create4args) error {
 	if err != nil {
 		return err
 	}
-	stat, err := c.client.core.CreateEntry(c.user.getCaller(), request)
+	stat, err := c.findRepeatedCreation(request.Location)
+	if stat == nil && err == nil {
+		stat = &model.Stat{}
+		*stat, err = c.client.core.CreateEntry(c.user.getCaller(), request)
+	}
 	if err != nil {
 		return err
 	}
 	results := &nfsv4.Create4resok{Attrset: change.listed.listWords()}
 	results.Cinfo = c.recordEntryChange(&c.current, stat.ChangeTime)
-	c.current = c.client.makeObject(request.Location, stat)
+	c.current = c.client.makeObject(request.Location, *stat)
 	return c.appendResults(results)
 }
 
@@ -87,11 +91,15 @@ func (c *compound) findLeavingEntry(directory *object, name string) (leaving lea
 func (c *compound) sendRemoval(removed *leavingEntry) (changeTime int64, err error) {
 	return c.client.core.RemoveEntry(c.user.getCaller(), &protocol.RemoveRequest{
 		Location: removed.location, IsDirectory: removed.stat.Kind == model.KindDirectory,
-		RequiredOwner: removed.requiredOwner,
+		RequiredOwner: removed.requiredOwner, CallID: c.callID,
 	})
 }
 
 func (c *compound) removeEntry(name string) error {
+	_, hasApplied := c.takeAppliedCall()
+	if hasApplied && c.authorizeDirectory(&c.current, 0) == nil {
+		return c.appendResults(new(c.recordEntryChange(&c.current, 0)))
+	}
 	removed, err := c.findLeavingEntry(&c.current, name)
 	if err != nil || removed.stat == nil {
 		return cmp.Or(err, remote.ErrNotFound)
@@ -104,6 +112,11 @@ func (c *compound) removeEntry(name string) error {
 }
 
 func (c *compound) renameEntry(arguments *nfsv4.Rename4args) error {
+	_, hasApplied := c.takeAppliedCall()
+	if hasApplied && cmp.Or(c.authorizeDirectory(&c.saved, 0), c.authorizeDirectory(&c.current, 0)) == nil {
+		return c.appendRenameResults(0)
+	}
+	defer c.takeReplacement(arguments.Newname)()
 	source, err := c.findLeavingEntry(&c.saved, arguments.Oldname)
 	if err != nil {
 		return err
@@ -119,13 +132,14 @@ func (c *compound) renameEntry(arguments *nfsv4.Rename4args) error {
 		return err
 	}
 	var changeTime int64
-	if isSillyRename(&source, &target) {
-		changeTime, err = c.sendRemoval(&source)
-	} else {
+	switch {
+	case !isSillyRename(&source, &target):
 		changeTime, err = c.client.core.RenameEntry(c.user.getCaller(), &protocol.RenameRequest{
 			Source: source.location, Target: target.location,
-			RequiredSourceOwner: source.requiredOwner, RequiredTargetOwner: target.requiredOwner,
+			RequiredSourceOwner: source.requiredOwner, RequiredTargetOwner: target.requiredOwner, CallID: c.callID,
 		})
+	case !c.deferRemoval(&source):
+		changeTime, err = c.sendRemoval(&source)
 	}
 	switch {
 	case err != nil:
@@ -149,13 +163,18 @@ func (c *compound) linkFile(name string) error {
 		return checkRegularKind(c.saved.handle.kind)
 	}
 	location, err := c.resolveName(&c.current, name, changeAccess)
-	if err == nil {
-		err = c.client.resolveObject(&c.saved)
-	}
 	if err != nil {
 		return err
 	}
-	request := &protocol.LinkRequest{File: c.saved.getRef(), Location: location}
+	_, hasApplied := c.takeAppliedCall()
+	if hasApplied {
+		return c.appendResults(new(c.recordEntryChange(&c.current, 0)))
+	}
+	err = c.client.resolveObject(&c.saved)
+	if err != nil {
+		return err
+	}
+	request := &protocol.LinkRequest{File: c.saved.getRef(), Location: location, CallID: c.callID}
 	stat, err := c.client.core.LinkFile(c.user.getCaller(), request)
 	if err != nil {
 		return err

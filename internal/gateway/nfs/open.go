@@ -42,7 +42,8 @@ type openCall struct {
 	// creation is nil unless the open may create the file.
 	creation    *attributeChange
 	isExclusive bool
-	isReclaim   bool
+	// isReclaim is also set for the repetition of a create that has applied.
+	isReclaim bool
 	// delegationRequest is one of the values OPEN4_SHARE_ACCESS_WANT_*.
 	delegationRequest uint32
 
@@ -71,6 +72,7 @@ func (c *compound) openFile(arguments *nfsv4.Open4args) error {
 	if err != nil {
 		return err
 	}
+	c.recordOpener()
 	switch claim := arguments.Claim.(type) {
 	case *nfsv4.OpenClaim4_CLAIM_NULL:
 		return call.openName(claim.File)
@@ -115,7 +117,7 @@ func (c *openCall) makeLookupOptions() remote.LookupOptions {
 func (c *openCall) makeOpenOptions() session.OpenOptions {
 	return session.OpenOptions{
 		Write: c.mode.hasWrite(), WriteOnly: c.mode == writeMode, Truncate: c.truncates(),
-		CheckAccess: c.checkAccess,
+		CheckAccess: c.checkAccess, CallID: c.callID,
 	}
 }
 
@@ -135,6 +137,12 @@ func (c *openCall) openName(name string) error {
 	// Linux takes equal values to mean that the file has existed.
 	c.results.Cinfo.Before = getChangeAttribute(c.current.stat)
 	c.results.Cinfo.After = c.results.Cinfo.Before
+	if c.creation != nil {
+		err = c.acceptRepeatedCreation(location)
+	}
+	if err != nil {
+		return err
+	}
 	if c.isExclusive && c.authorizeDirectory(&c.current, model.AccessWrite) == nil {
 		return c.createFile(location)
 	}
@@ -148,6 +156,17 @@ func (c *openCall) openName(name string) error {
 		}
 	}
 	return errDelay
+}
+
+// acceptRepeatedCreation makes c an open of the file at location, if its earlier attempt has created that.
+func (c *openCall) acceptRepeatedCreation(location model.Location) error {
+	created, err := c.findRepeatedCreation(location)
+	if created != nil {
+		c.results.Cinfo = c.recordEntryChange(&c.current, created.ChangeTime)
+		c.results.Attrset = c.creation.listed.listWords()
+		c.creation, c.isExclusive, c.isReclaim = nil, false, true
+	}
+	return err
 }
 
 func (c *openCall) openExisting(location model.Location) error {

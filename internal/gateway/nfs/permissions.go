@@ -43,7 +43,7 @@ func (e *export) mapUser(credentials *oncrpc.Credentials) user {
 
 // getCaller makes each user one actor, because the protocol names no process.
 func (u *user) getCaller() session.Caller {
-	return session.Caller{Actor: session.ActorID(model.MakeUser(u.uid)), User: model.MakeUser(u.uid)}
+	return session.Caller{Actor: session.ActorID(model.MakeUser(u.uid)), User: model.MakeUser(u.uid), Group: u.gid}
 }
 
 func (u *user) isInGroup(gid uint32) bool { return u.gid == gid || slices.Contains(u.groupIDs, gid) }

@@ -13,9 +13,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
-// A session does not outlast its gateway, so after a takeover the host repeats its unanswered requests as new ones. A
-// removal or a rename that has applied then finds no source. It succeeds if the inventory has it among the lease's last
-// changes: a host that has had the reply knows the name to be absent, and does not ask.
+// If a second gateway fails during a takeover, the third sees no retransmission of the call that has applied. A removal
+// or a rename then finds no source. It succeeds if the inventory has it among the lease's last changes: a host that has
+// had the reply knows the name to be absent, and does not ask.
 //
 // A create gets no such answer. Another process of the host can be asking for the same name, to use it as a lock.
 

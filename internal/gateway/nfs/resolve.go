@@ -226,6 +226,8 @@ func (c *compound) resolveName(directory *object, name string, access uint32) (m
 		err = statusError(nfsv4.NFS4ERR_NAMETOOLONG)
 	case directory.isPruned:
 		err = remote.ErrNotFound
+	default:
+		c.awaitReplacement(directory.stat.Inode, name)
 	}
 	return model.Location{Directory: directory.stat.Inode, Name: name}, err
 }

@@ -71,8 +71,11 @@ type Server struct {
 	Gateway
 	// cookieNames has the entries that listings have returned.
 	cookieNames *boundedMap[cookieKey, string]
-	tasks       sync.WaitGroup
-	errorLog    rate.Sometimes
+	// refusedCalls has no entry that lasts beyond lastRefusalDeadline, which is on clock.Now.
+	refusedCalls        *boundedMap[refusedCallKey, refusedCall]
+	lastRefusalDeadline atomic.Int64
+	tasks               sync.WaitGroup
+	errorLog            rate.Sometimes
 
 	mutex    sync.Mutex
 	clients  map[uint64]*client
@@ -106,7 +109,8 @@ func NewServer(config Config, gateway Gateway) (*Server, error) {
 	return &Server{
 		exports: exports, listener: listener, Gateway: gateway,
 		cookieNames: newBoundedMap[cookieKey, string](maxCookieCount), errorLog: rate.Sometimes{Interval: time.Second},
-		clients: map[uint64]*client{}, sessions: map[sessionID]*protocolSession{},
+		refusedCalls: newBoundedMap[refusedCallKey, refusedCall](maxRefusedCallCount),
+		clients:      map[uint64]*client{}, sessions: map[sessionID]*protocolSession{},
 	}, nil
 }
 
@@ -228,7 +232,9 @@ func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) 
 		router.Close()
 		return err
 	}
+	core.SetAccessCheck(c.checkOpenerAccess)
 	c.takeover.Store(inventory)
+	c.appliedCalls = inventory.appliedCalls
 	c.core, c.remote, c.router = core, core.Remote(), router
 	c.remote.SetDirectoryObserver(c)
 	return nil

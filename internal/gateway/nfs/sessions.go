@@ -177,9 +177,11 @@ func (c *compound) bindConnection(arguments *nfsv4.BindConnToSession4args) error
 
 // beginRequest is SEQUENCE. It takes a slot, or finds the reply to an earlier copy of the request.
 func (c *compound) beginRequest(arguments *nfsv4.Sequence4args) error {
+	c.callID, c.operations = makeCallID(arguments), c.call.Arguments.Bytes
 	found, err := c.findSession(arguments.SaSessionid)
 	switch {
 	case err != nil:
+		c.recordRefusedCall()
 		return err
 	case arguments.SaSlotid >= uint32(len(found.slots)):
 		return statusError(nfsv4.NFS4ERR_BADSLOT)

@@ -32,6 +32,7 @@ type takeover struct {
 	hasContinued atomic.Bool
 	locks        map[model.InodeID][]protocol.HeldLock
 	nameChanges  []uint64
+	appliedCalls map[uint64]model.InodeID
 
 	mutex sync.Mutex
 	// drafts and creations have what no open has taken. refusedDrafts belong to opens that could not be continued.
@@ -50,7 +51,10 @@ func fetchTakeover(ctx context.Context, transport *remote.Client, hasContinued b
 	if t.lease.IsFenced() {
 		return t, nil
 	}
-	t.nameChanges = inventory.NameChanges
+	t.nameChanges, t.appliedCalls = inventory.NameChanges, map[uint64]model.InodeID{}
+	for _, applied := range inventory.AppliedCalls {
+		t.appliedCalls[applied.CallID] = applied.Inode
+	}
 	for _, held := range inventory.Locks {
 		t.locks[held.File.Inode] = append(t.locks[held.File.Inode], held)
 	}

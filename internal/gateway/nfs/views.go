@@ -98,8 +98,8 @@ func (v *view) accepts(mode openMode, truncates bool, newest *model.Stat) bool {
 	case mode == readWriteMode && v.getMode() == readWriteMode:
 		return true // SQLite needs the connections of a process to share their cache and their locks.
 	}
-	// The appenders of one host must agree on the size. A rewrite is shared with none.
-	return v.getMode().hasWrite() && !truncates && revision >= newest.Revision && (isNeverSaved || !v.isRewriting())
+	// The appenders of one host must agree on the size, and no OPEN shows O_APPEND. Any other change is shared with none.
+	return v.getMode().hasWrite() && !truncates && revision >= newest.Revision && (isNeverSaved || !v.isEditing())
 }
 
 // findJoinedView returns the view that an open joins, or nil. It prefers one with writers.

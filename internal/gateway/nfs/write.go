@@ -39,7 +39,7 @@ func (d *draft) isPureAppend() bool {
 	return !d.isEdit && len(d.appended) == 1 && d.appended[0].Start == d.savedSize
 }
 
-func (v *view) isRewriting() bool { return v.draft.isRewrite && v.file.GetStatus().IsDirty }
+func (v *view) isEditing() bool { return v.draft.isEdit && v.file.GetStatus().IsDirty }
 
 // beginChange precedes each change of the content of v by writer.
 func (c *client) beginChange(v *view, writer *user) {

@@ -23,6 +23,8 @@ type Conn struct {
 	socket net.Conn
 	header rpcv2.CallBody
 	caller rpcv2.AuthsysParms
+	// Implementation, unless "", is the name of the software that CreateSession states.
+	Implementation string
 }
 
 // Dial connects as root.
@@ -100,6 +102,9 @@ func Connect(ctx context.Context, address string) (*Client, error) {
 // CreateSession registers owner, and returns a session in which it can reclaim.
 func (c *Conn) CreateSession(ctx context.Context, owner nfsv4.ClientOwner4) (*Client, error) {
 	exchange := nfsv4.ExchangeId4args{EiaClientowner: owner, EiaStateProtect: &nfsv4.StateProtect4A_SP4_NONE{}}
+	if c.Implementation != "" {
+		exchange.EiaClientImplId = []nfsv4.NfsImplId4{{NiiName: c.Implementation}}
+	}
 	results, err := c.Send(ctx, &nfsv4.NfsArgop4_OP_EXCHANGE_ID{OpexchangeId: exchange})
 	if err != nil {
 		return nil, fmt.Errorf("EXCHANGE_ID: %w", err)

@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"sync"
 	"syscall"
 )
@@ -43,7 +44,7 @@ type Guest struct {
 }
 
 // Start boots a guest that keeps its files in directory. It returns before the boot has ended.
-func Start(directory string) (*Guest, error) {
+func Start(directory string, processorCount int) (*Guest, error) {
 	cacheDirectory := cmp.Or(os.Getenv("XDG_CACHE_HOME"), filepath.Join(cmp.Or(os.Getenv("HOME"), "/tmp"), ".cache"))
 	kernelDirectory := filepath.Join(cacheDirectory, "duplexfs-ci", "nfs-guest-1")
 	archivePath := filepath.Join(directory, "initramfs")
@@ -60,7 +61,8 @@ func Start(directory string) (*Guest, error) {
 	parameters := "console=ttyS0 loglevel=5 panic=-1 mitigations=off cryptomgr.notests no_timer_check tsc=reliable " +
 		fmt.Sprintf("nowatchdog control_port=%d", getPort(g.control))
 	g.emulator = exec.Command("qemu-system-x86_64",
-		"-accel", "tcg", "-m", "768", "-nodefaults", "-display", "none", "-no-reboot", "-serial", "stdio",
+		"-accel", "tcg", "-smp", strconv.Itoa(processorCount), "-m", "768",
+		"-nodefaults", "-display", "none", "-no-reboot", "-serial", "stdio",
 		"-kernel", filepath.Join(kernelDirectory, "kernel"), "-initrd", archivePath, "-append", parameters,
 		"-netdev", "user,id=network,ipv6=off", "-device", "virtio-net-pci,netdev=network,romfile=",
 		"-virtfs", "local,path=/usr,mount_tag=usr,security_model=none,readonly=on,multidevs=remap")

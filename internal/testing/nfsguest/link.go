@@ -1,6 +1,7 @@
 package nfsguest
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"sync"
@@ -15,6 +16,9 @@ type Link struct {
 	sockets map[net.Conn]struct{}
 	// resumed is closed unless the link is paused.
 	resumed chan struct{}
+	// marker is that of DropRepliesAfter, or nil. dropsReplies means that a request has had it.
+	marker       []byte
+	dropsReplies bool
 }
 
 func newLink(target string) (*Link, error) {
@@ -54,11 +58,19 @@ func (l *Link) Resume() {
 	}
 }
 
+// DropRepliesAfter discards the bytes from the server, from the next request that has marker until the next SetTarget.
+// To the host, the server has then crashed before its reply.
+func (l *Link) DropRepliesAfter(marker []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.marker = marker
+}
+
 // SetTarget closes the connections, and leads the next ones to target. With "" they lead nowhere.
 func (l *Link) SetTarget(target string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.target = target
+	l.target, l.marker, l.dropsReplies = target, nil, false
 	for socket := range l.sockets {
 		socket.Close()
 	}
@@ -86,22 +98,29 @@ func (l *Link) forwardConnection(client net.Conn) {
 	}
 	defer server.Close()
 	go func() {
-		_, _ = io.Copy(pausedWriter{l, client}, server) // Any error ends the connection.
+		_, _ = io.Copy(pausedWriter{l, client, true}, server) // Any error ends the connection.
 		client.Close()
 	}()
-	_, _ = io.Copy(pausedWriter{l, server}, client)
+	_, _ = io.Copy(pausedWriter{l, server, false}, client)
 }
 
 // pausedWriter waits while its link is paused.
 type pausedWriter struct {
-	link   *Link
-	socket net.Conn
+	link    *Link
+	socket  net.Conn
+	isReply bool
 }
 
 func (w pausedWriter) Write(data []byte) (int, error) {
 	w.link.mutex.Lock()
-	resumed := w.link.resumed
+	if !w.isReply && w.link.marker != nil && bytes.Contains(data, w.link.marker) {
+		w.link.dropsReplies = true
+	}
+	resumed, isDropped := w.link.resumed, w.isReply && w.link.dropsReplies
 	w.link.mutex.Unlock()
+	if isDropped {
+		return len(data), nil
+	}
 	<-resumed
 	return w.socket.Write(data)
 }

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -148,6 +149,10 @@ func listInventory(view *statemachine.View, query *InventoryQuery) (*protocol.In
 	}
 	if request.LastDraftID == 0 {
 		addLocksAndNames(view, epoch, inventory)
+		err = addNameChanges(view, epoch, inventory)
+	}
+	if err != nil {
+		return nil, err
 	}
 	byteCount := 0
 	start, end := makeDraftKey(epoch, request.LastDraftID), kv.MakeKey(tableDraft, uint64(epoch)+1)
@@ -177,23 +182,47 @@ func addLocksAndNames(reader kv.Reader, epoch model.LeaseEpoch, inventory *proto
 				protocol.CreatedFile{File: file, IsExclusive: entry.isExclusiveName()})
 		}
 	}
-	kv.ScanPrefix(reader, kv.MakeKey(tableSlot, uint64(epoch)), func(_, value []byte) bool {
-		result := kv.DecodeRecord[Result](value)
-		if result.NameChange != 0 && result.Code == status.OK && result.Step != StepRetry {
-			inventory.NameChanges = append(inventory.NameChanges, result.NameChange)
-		}
-		return true
-	})
 }
 
-func digestNameChange(command Mutation) uint64 {
+// addNameChanges waits for a rename between shards, whose outcome the host can ask for.
+func addNameChanges(reader kv.Reader, epoch model.LeaseEpoch, inventory *protocol.Inventory) (err error) {
+	prefix := kv.MakeKey(tableSlot, uint64(epoch))
+	kv.ScanPrefix(reader, prefix, func(key, value []byte) bool {
+		result := kv.DecodeRecord[Result](value)
+		switch {
+		case result.CallID == 0 || result.Code != status.OK || result.Step == StepRetry:
+		case result.Step == StepInProgress:
+			id := model.RequestID{Epoch: epoch, Slot: uint16(binary.BigEndian.Uint64(key[len(prefix):]))}
+			err = statemachine.NewPending(makeSlotSignal(id), "a request of the lease waits for another shard")
+		case result.Reply.Outcome != protocol.OutcomeLate:
+			applied := protocol.AppliedCall{CallID: result.CallID, Inode: result.Reply.Snapshot.Stat.Inode}
+			inventory.AppliedCalls = append(inventory.AppliedCalls, applied)
+			if result.NameChange != 0 {
+				inventory.NameChanges = append(inventory.NameChanges, result.NameChange)
+			}
+		}
+		return err == nil
+	})
+	return err
+}
+
+// identifyNameChange returns the Result.NameChange and the Result.CallID of command. Only those of NFS hosts have any.
+func identifyNameChange(command Mutation) (digest, callID uint64) {
 	switch command := command.(type) {
+	case *CreateCommand:
+		callID = command.Request.CallID
+	case *LinkCommand:
+		callID = command.Request.CallID
 	case *RemoveCommand:
-		return protocol.DigestNameChange(command.Request.Location, model.Location{})
+		if request := &command.Request; request.CallID != 0 {
+			return protocol.DigestNameChange(request.Location, model.Location{}), request.CallID
+		}
 	case *RenameCommand:
-		return protocol.DigestNameChange(command.Request.Source, command.Request.Target)
+		if request := &command.Request; request.CallID != 0 {
+			return protocol.DigestNameChange(request.Source, request.Target), request.CallID
+		}
 	}
-	return 0
+	return 0, callID
 }
 
 // describe separates the changes of d from their base again.

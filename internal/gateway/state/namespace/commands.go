@@ -114,6 +114,8 @@ type Result struct {
 	UncheckedDirectory model.InodeID
 	// NameChange is the protocol.DigestNameChange of a stored removal or rename, and otherwise 0.
 	NameChange uint64
+	// CallID is that of a stored request that has one.
+	CallID uint64
 }
 
 // RootSettings is the request of CreateRoot.
