@@ -1,15 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"path"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
@@ -30,9 +34,13 @@ type mountFlags struct {
 	faultInjection bool
 	fileSystem     fuseserver.Config
 	logPath        string
+	pidPath        string
 	notifiesParent bool
-	client         session.Config
-	kernel         fusedev.Options
+	takesOver      bool
+	// subdirectory is the mounted path, from the root of the namespace.
+	subdirectory string
+	client       session.Config
+	kernel       fusedev.Options
 }
 
 func init() {
@@ -73,6 +81,9 @@ func init() {
 	flags.BoolVar(&options.fileSystem.LogsRequests, "log-requests", false, "log every FUSE request")
 	flags.BoolVar(&options.faultInjection, "fault-injection", false, "accept partitions on --debug-listen (for tests)")
 	flags.StringVar(&options.logPath, "log-file", "", "once mounted, append the log to this file instead of standard error")
+	flags.StringVar(&options.pidPath, "pid-file", "", "once mounted, write the process id to this file")
+	flags.BoolVar(&options.takesOver, "takeover", false,
+		"replace the process of the mount on DIRECTORY, whose programs keep their files and locks")
 	flags.BoolVar(&options.notifiesParent, "notify-parent", false, "report readiness to "+fstab.HelperName)
 	_ = flags.MarkHidden("notify-parent")
 	flags.BoolVar(&options.kernel.EmulatesOldKernel, "emulate-old-kernel", false, "do not use the FUSE capabilities of Linux 6.6 (for tests)")
@@ -119,28 +130,42 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 		}
 	}
 	mux := rpc.NewMux()
-	stopDebugServer, err := debugserver.Start(options.debugAddress, debugserver.NewHandler(mux, options.faultInjection))
+	router := membership.NewRouter(options.gateways, credentials, mux)
+	defer router.Close()
+	options.deriveSettings(credentials.Identity())
+	process := newMountProcess(router, mux, options)
+	debugHandler := debugserver.NewHandler(mux, options.faultInjection)
+	announceMount := func() {
+		err := errors.Join(writePIDFile(options.pidPath), redirectLog())
+		if options.notifiesParent {
+			err = errors.Join(err, fstab.NotifyParent())
+		}
+		if err != nil {
+			slog.Warn("the mount could not write its --pid-file or leave its terminal", "error", err)
+		}
+		slog.Info("mounted", "source", options.kernel.Source, "directory", directory)
+	}
+	if options.takesOver {
+		return process.continueMount(ctx, directory, debugHandler, announceMount)
+	}
+	stopDebugServer, err := debugserver.Start(options.debugAddress, debugHandler)
 	if err != nil {
 		return err
 	}
 	defer stopDebugServer()
-	router := membership.NewRouter(options.gateways, credentials, mux)
-	defer router.Close()
-	options.client.Strict = options.consistency == "strict"
-	options.fileSystem.SharesOpens = options.client.SharesOpens
-	device, err := mountDevice(directory, credentials.Identity(), options)
+	err = process.mountDirectory(ctx, directory)
 	if err != nil {
 		return err
 	}
-	announceMount := func() {
-		err := redirectLog()
-		if err == nil && options.notifiesParent {
-			err = fstab.NotifyParent()
-		}
-		if err != nil {
-			slog.Warn("the mount could not leave its terminal", "error", err)
-		}
-		slog.Info("mounted", "source", options.kernel.Source, "directory", directory)
-	}
-	return serveSession(ctx, device, router, mux, options, announceMount)
+	return process.serveMount(ctx, announceMount)
+}
+
+// deriveSettings completes f with what follows from its flags and from identity.
+func (f *mountFlags) deriveSettings(identity pki.Identity) {
+	f.client.Strict = f.consistency == "strict"
+	f.fileSystem.SharesOpens = f.client.SharesOpens
+	prefixPath := strings.Join(keymap.EncodePrefix(identity.Prefix), "/")
+	f.subdirectory = cmp.Or(path.Clean("/" + f.client.Subdirectory)[1:], prefixPath)
+	f.kernel.Source = fstab.FormatSource(f.gateways, f.subdirectory)
+	f.kernel.ReadOnly = f.kernel.ReadOnly || identity.ReadOnly
 }

@@ -4,44 +4,80 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/mount/fusedev"
 	"duplexfs.dev/duplexfs/internal/mount/fuseserver"
+	"duplexfs.dev/duplexfs/internal/mount/takeover"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/security/enrollment"
 )
 
-// serveSession serves device with the client core until it is unmounted or ctx ends.
-// onReady precedes the first request.
-func serveSession(
-	ctx context.Context, device *fusedev.Device, router *membership.Router, mux *rpc.Mux, options *mountFlags,
-	onReady func(),
-) error {
-	host, err := session.Connect(ctx, router, mux, options.client, fuseserver.NewProcesses())
+// mountProcess is the client core and the FUSE server of one mount.
+type mountProcess struct {
+	options *mountFlags
+	router  *membership.Router
+	host    *session.Session
+	mount   *fuseserver.Mount
+}
+
+func newMountProcess(router *membership.Router, mux *rpc.Mux, options *mountFlags) *mountProcess {
+	processes := fuseserver.NewProcesses()
+	host := session.NewSession(router, mux, options.client, processes)
+	return &mountProcess{options, router, host, fuseserver.NewMount(host, processes, options.fileSystem)}
+}
+
+// mountDirectory mounts before it connects, so that calls wait for a gateway instead of reaching the local directory.
+func (p *mountProcess) mountDirectory(ctx context.Context, directory string) error {
+	device, err := fusedev.Mount(directory, p.options.kernel)
+	if err != nil {
+		return err
+	}
+	err = p.host.Remote().Connect(ctx)
 	if err != nil {
 		return errors.Join(err, device.Abandon())
 	}
-	defer host.Close()
+	p.mount.Attach(device)
+	return nil
+}
+
+// serveMount returns once the mount is unmounted or taken over, or ctx ends. onReady precedes the first request.
+func (p *mountProcess) serveMount(ctx context.Context, onReady func()) error {
+	p.host.Start()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go enrollment.RunRenewal(ctx, router)
-	go router.PollTopology(ctx)
-
+	go enrollment.RunRenewal(ctx, p.router)
+	go p.router.PollTopology(ctx)
+	device := p.mount.GetDevice()
 	stopWatchdog, err := device.StartWatchdog()
 	defer stopWatchdog()
 	if err != nil {
 		slog.Warn("the watchdog did not start: if this mount is killed, it can need umount -f", "error", err)
 	}
-	credentials := router.Credentials()
+	credentials := p.router.Credentials()
 	identity := caller.Host{Name: credentials.Identity().Name, GetAuthorityPEM: credentials.AuthorityPEM}
-	stopSharing, err := fuseserver.ShareClaims(host, identity, device.GetNumber())
-	defer stopSharing()
+	stopSharing, err := p.mount.ShareClaims(identity)
 	if err != nil {
 		slog.Warn("the host's other mounts will not fence the programs that lose a lock here", "error", err)
 	}
+	var takeovers sync.WaitGroup
+	listener, err := takeover.Listen(device.GetNumber())
+	if err == nil {
+		takeovers.Go(func() { listener.Serve(ctx, p.mount, p.makeOffer) })
+	} else {
+		slog.Warn("this mount cannot be taken over", "error", err)
+	}
 	onReady()
-	return fuseserver.Serve(ctx, device, host, options.fileSystem)
+	err = p.mount.Serve(ctx)
+	if errors.Is(err, fusedev.ErrTakenOver) {
+		takeovers.Wait()
+		p.host.Remote().Leave()
+		return nil
+	}
+	stopSharing()
+	p.host.Close()
+	return err
 }

@@ -66,7 +66,8 @@ Faults:
 	flags.StringVar(&options.OutputDirectory, "dir", os.TempDir(), "directory for clusters, and for the history and logs of failed runs")
 	flags.BoolVar(&options.isJSON, "json", false, "print one JSON line per run, and the totals on the last line")
 	flags.StringVar(&options.clusterPath, "cluster", "", "cluster.json of an existing cluster whose mounts are on this machine")
-	flags.StringSliceVar(&options.faultPatterns, "faults", []string{"*"}, "names or glob patterns of the faults to inject, or none")
+	flags.StringSliceVar(&options.faultPatterns, "faults", []string{"*", "host-takeover", "host-takeover-kill"},
+		"names or glob patterns of the faults to inject, or none")
 	flags.DurationVar(&options.FaultInterval, "fault-interval", 10*time.Second, "mean time between two faults of one domain")
 	flags.IntVar(&options.Cluster.Gateways, "gateways", 0, "number of gateways (default: 3, 5, 7 or 9, by seed)")
 	flags.StringVar(&options.Cluster.Binary, "binary", "", "duplexfs executable of the cluster, to check another version (default: this one)")

@@ -1,7 +1,10 @@
 package reads
 
 import (
-	"hash/maphash"
+	"encoding/binary"
+	"math/rand/v2"
+
+	"github.com/cespare/xxhash/v2"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 )
@@ -27,15 +30,18 @@ const (
 	kindFormerIndex                   // the same: the source's import index
 )
 
-var keySeed = maphash.MakeSeed()
+// keySeed passes to the process that takes a Table over, which that of package maphash could not.
+var keySeed = rand.Uint64()
 
 func makeKey(kind keyKind, number uint64, name string) key {
-	type subject struct {
-		kind   keyKind
-		number uint64
-		name   string
-	}
-	return key(maphash.Comparable(keySeed, subject{kind, number, name}))
+	var prefix [9]byte
+	binary.LittleEndian.PutUint64(prefix[:], number)
+	prefix[8] = byte(kind)
+	var digest xxhash.Digest
+	digest.ResetWithSeed(keySeed)
+	_, _ = digest.Write(prefix[:]) // never fails
+	_, _ = digest.WriteString(name)
+	return key(digest.Sum64())
 }
 
 func makeInodeKey(kind keyKind, inode model.InodeID) key { return makeKey(kind, uint64(inode), "") }

@@ -91,6 +91,10 @@ type Client struct {
 	tasks    sync.WaitGroup
 	deadline atomic.Pointer[sharedDeadline]
 
+	// background is read-locked by the work that changes the gateways' state without a turn of the observer, and locked
+	// by Suspend.
+	background sync.RWMutex
+
 	lease          atomic.Pointer[Lease]
 	renewalRequest chan struct{}
 
@@ -135,11 +139,9 @@ type sharedDeadline struct {
 	createTime time.Duration
 }
 
-// Connect acquires a lease and finds the directory to serve. mux must serve the connections of router.
-// The caller must then call Start, before which observer is not used.
-func Connect(
-	ctx context.Context, router *membership.Router, mux *rpc.Mux, config Config, observer Observer,
-) (*Client, error) {
+// NewClient does no I/O. mux must serve the connections of router. The caller must call Connect or Restore, and then
+// Start, before which observer is not used.
+func NewClient(router *membership.Router, mux *rpc.Mux, config Config, observer Observer) *Client {
 	c := &Client{
 		config:         config,
 		router:         router,
@@ -155,23 +157,27 @@ func Connect(
 	c.pageCalls.SetLimit(maxPageCallCount)
 	rpc.Handle(mux, mountrpc.RecallDirectory, pki.RoleNode, c.recallDirectory)
 	rpc.Handle(mux, mountrpc.OfferLock, pki.RoleNode, c.receiveOffer)
-	connectCtx, cancel := context.WithTimeout(ctx, config.Timeout)
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+// Connect acquires a lease and finds the directory to serve.
+func (c *Client) Connect(ctx context.Context) error {
+	connectCtx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	if err := router.Connect(connectCtx); err != nil {
-		return nil, fmt.Errorf("connect to the gateways: %w", err)
+	if err := c.router.Connect(connectCtx); err != nil {
+		return fmt.Errorf("connect to the gateways: %w", err)
 	}
 	terms, err := c.acquireLease(connectCtx)
 	if err != nil {
-		return nil, fmt.Errorf("acquire a lease: %w", err)
+		return fmt.Errorf("acquire a lease: %w", err)
 	}
 	c.terms = *terms
-	c.ctx, c.cancel = context.WithCancel(context.Background())
 	defer context.AfterFunc(ctx, c.cancel)()
 	if err = c.findRoot(); err != nil {
 		c.Close()
-		return nil, err
 	}
-	return c, nil
+	return err
 }
 
 // Start begins to renew the lease and to pin chunks.
@@ -226,6 +232,7 @@ func (c *Client) NewCallContext() context.Context {
 func (c *Client) keepFiles() {
 	defer c.releaseChunks()
 	for clock.Sleep(c.ctx, c.terms.PinInterval) == nil {
+		c.background.RLock()
 		ctx, cancel := context.WithTimeout(c.ctx, c.terms.PinInterval)
 		var calls errgroup.Group
 		calls.SetLimit(MaintenanceParallelism)
@@ -235,6 +242,7 @@ func (c *Client) keepFiles() {
 			slog.Warn("open files could not be pinned", "error", err)
 		}
 		cancel()
+		c.background.RUnlock()
 	}
 }
 

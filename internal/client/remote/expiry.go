@@ -61,6 +61,8 @@ func (c *Client) NoteFencing(held *Lease, err error) {
 
 // replaceLease acquires the successor of expired.
 func (c *Client) replaceLease(ctx context.Context, expired *Lease) error {
+	c.background.RLock()
+	defer c.background.RUnlock()
 	c.NoteFencing(expired, ErrFenced) // The losses must be known before any caller obtains the successor.
 	if c.config.AwaitHost != nil {
 		err := c.config.AwaitHost(ctx)

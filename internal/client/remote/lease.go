@@ -57,6 +57,10 @@ type Lease struct {
 	slotCount uint16
 }
 
+func (l *Lease) makeChannels() {
+	l.waiters, l.slotTokens, l.changed = newWaiterSlots(), make(chan struct{}, model.SlotCount), make(chan struct{})
+}
+
 // Epoch identifies l.
 func (l *Lease) Epoch() model.LeaseEpoch { return l.epoch }
 
@@ -194,11 +198,8 @@ func (c *Client) acquireLease(ctx context.Context) (*protocol.Lease, error) {
 	if err != nil {
 		return nil, err
 	}
-	acquired := &Lease{
-		client: c, epoch: terms.Epoch, duration: terms.Duration, waiters: newWaiterSlots(),
-		slotTokens: make(chan struct{}, model.SlotCount), changed: make(chan struct{}),
-		adoptionCount: terms.AdoptionCount,
-	}
+	acquired := &Lease{client: c, epoch: terms.Epoch, duration: terms.Duration, adoptionCount: terms.AdoptionCount}
+	acquired.makeChannels()
 	acquired.recordRenewal(sendTime)
 	c.lease.Store(acquired)
 	return terms, nil

@@ -79,6 +79,8 @@ func (c *Client) awaitLock(request *protocol.LockRequest, interrupt <-chan struc
 // passQueue repeats the queued request without blocking. If no holder conflicts, its owner becomes a holder, so the
 // gateway also grants the queued one.
 func (c *Client) passQueue(held *Lease, request protocol.LockRequest) {
+	c.background.RLock()
+	defer c.background.RUnlock()
 	ctx := c.NewCallContext()
 	conflict, err := Call(ctx, c, mountrpc.TestLock, &request)
 	if err == nil && conflict.Mode == model.LockNone {

@@ -125,11 +125,14 @@ func (h *openHandle) endAppendCall(caller Caller) {
 func (h *openHandle) scheduleAppendSave() {
 	w := &h.writing
 	w.isUnsynced = true
-	if w.timer != nil {
-		return
+	if w.timer == nil {
+		h.startAppendTimer()
 	}
+}
+
+func (h *openHandle) startAppendTimer() {
 	generation := h.saving.generation
-	w.timer = time.AfterFunc(appendSaveDelay, func() {
+	h.writing.timer = time.AfterFunc(appendSaveDelay, func() {
 		h.session.mutex.Lock()
 		defer h.session.mutex.Unlock()
 		h.saveAppends(generation)

@@ -109,7 +109,7 @@ func (c *lockCall) runInterruptibly() error {
 	s, done := c.file.session, make(chan struct{})
 	var err error
 	s.runInBackground(func() {
-		err = c.run()
+		err = c.runOrResume()
 		close(done)
 	})
 	s.runUnlocked(func() {
@@ -291,7 +291,7 @@ func (c *lockCall) giveUpFlock(isWaiting bool) {
 func (c *lockCall) pause(delay time.Duration) error {
 	s := c.file.session
 	c.releaseTurn()
-	err := s.callUnlocked(func() error {
+	err := c.waitUnlocked(lockWait{}, func() error {
 		select {
 		case <-c.options.Interrupt:
 			return remote.ErrInterrupted
@@ -319,8 +319,10 @@ func (c *lockCall) awaitGrant(isNested bool) (*protocol.FileReply, error) {
 	expectedCount := held.changeCount + 1
 	c.releaseTurn()
 	wait := remote.LockWait{Interrupt: c.options.Interrupt, IsNested: isNested}
-	reply, err := fetchUnlocked(s, func() (*protocol.FileReply, error) {
-		return s.remote.AwaitGrant(held.lease, c.request, wait)
+	var reply *protocol.FileReply
+	err := c.waitUnlocked(lockWait{c.request.WaiterID, c.request.File, isNested}, func() (err error) {
+		reply, err = s.remote.AwaitGrant(held.lease, c.request, wait)
+		return err
 	})
 	ctx := s.remote.NewCallContext()
 	isInterrupted := errors.Is(err, remote.ErrInterrupted)

@@ -102,6 +102,9 @@ type Session struct {
 	exclusiveCreators set[*openHandle]
 	lostClaims        []lostClaim
 	jobs              map[jobKey][]*job
+	// lockWaits holds the blocked lock requests. inheritedWaits holds those of Restore until their tasks repeat them.
+	lockWaits      map[*lockCall]lockWait
+	inheritedWaits map[TaskID]*lockCall
 	// idleWorkers has the channel of each goroutine that waits for a task of runInBackground.
 	idleWorkers []chan func()
 	isClosed    bool
@@ -122,21 +125,32 @@ func (s *set[Element]) add(element Element) {
 func Connect(
 	ctx context.Context, router *membership.Router, mux *rpc.Mux, config Config, frontEnd FrontEnd,
 ) (*Session, error) {
-	s := &Session{
-		config: config, frontEnd: frontEnd, reads: reads.NewTable(reads.DefaultCapacity),
-		inodes: map[model.InodeID]*inode{}, actors: map[ActorID]*actor{}, tasks: map[TaskID]*task{},
-		closing: map[*openHandle]uint64{}, jobs: map[jobKey][]*job{},
-		buffers: buffers{uploads: map[*handle.Segment]chan struct{}{}},
-	}
-	var err error
-	s.remote, err = remote.Connect(ctx, router, mux, config.Config, observer{s})
+	s := NewSession(router, mux, config, frontEnd)
+	err := s.remote.Connect(ctx)
 	if err != nil {
 		return nil, err
 	}
+	s.Start()
+	return s, nil
+}
+
+// NewSession does no I/O. The Connect of Remote, or Restore, and then Start must follow.
+func NewSession(router *membership.Router, mux *rpc.Mux, config Config, frontEnd FrontEnd) *Session {
+	s := &Session{
+		config: config, frontEnd: frontEnd, reads: reads.NewTable(reads.DefaultCapacity),
+		inodes: map[model.InodeID]*inode{}, actors: map[ActorID]*actor{}, tasks: map[TaskID]*task{},
+		closing: map[*openHandle]uint64{}, jobs: map[jobKey][]*job{}, lockWaits: map[*lockCall]lockWait{},
+		buffers: buffers{uploads: map[*handle.Segment]chan struct{}{}},
+	}
+	s.remote = remote.NewClient(router, mux, config.Config, observer{s})
+	return s
+}
+
+// Start begins the background work.
+func (s *Session) Start() {
 	s.remote.Start()
 	s.remote.Go(s.reportProgress)
 	s.remote.Go(s.forgetEndedReaders)
-	return s, nil
 }
 
 // Remote returns the transport, which serves the calls that involve no open file.

@@ -51,7 +51,10 @@ func (r *LockRegistry) Open(host Host, device uint64) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.pathPrefix = filepath.Join(directory, fmt.Sprintf("%x-", sha256.Sum256([]byte(host.Name))))
-	if r.own, err = createRegistryFile(r.pathPrefix+rand.Text(), device, host.GetAuthorityPEM()); err != nil {
+	if r.own == nil { // Otherwise Restore has set it.
+		r.own, err = createRegistryFile(r.pathPrefix+rand.Text(), device, host.GetAuthorityPEM())
+	}
+	if err != nil {
 		return err
 	}
 	r.peers = map[string]*peerRegistry{}

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -80,6 +82,14 @@ type Device struct {
 	notifications sync.RWMutex
 	// unreadableByte is a mapping without access, for RaiseSize.
 	unreadableByte []byte
+
+	// initRequest is the INIT of the connection, and inheritedRequests those that a predecessor has left unanswered.
+	initRequest       []byte
+	inheritedRequests [][]byte
+	// ownCallCount counts the running notifications and walks, which can wait for a request that is not read yet.
+	ownCallCount atomic.Int32
+	suspension   atomic.Pointer[suspension]
+	isStopping   atomic.Bool
 }
 
 func newDevice(directory string, file *os.File, options Options) (*Device, error) {
@@ -109,6 +119,7 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 	defer d.workers.Close()
 	defer context.AfterFunc(ctx, func() {
 		d.notifications.Lock() // never unlocked
+		d.isStopping.Store(true)
 		_ = d.file.SetReadDeadline(time.Now())
 	})()
 
@@ -125,9 +136,17 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 			}
 		}
 	}
-	if d.conn.Read(readRequests) != nil {
-		// The poller reports an unmount as an error of its own, and ctx as a deadline.
-		_ = d.conn.Control(func(descriptor uintptr) { readRequests(descriptor) })
+	readPending := func() { _ = d.conn.Control(func(descriptor uintptr) { readRequests(descriptor) }) }
+	d.replayRequests()
+	err := d.conn.Read(readRequests)
+	for errors.Is(err, os.ErrDeadlineExceeded) && !d.isStopping.Load() {
+		if d.runSuspension(readPending) {
+			return ErrTakenOver
+		}
+		err = d.conn.Read(readRequests)
+	}
+	if err != nil { // The poller reports an unmount as an error of its own, and ctx as a deadline.
+		readPending()
 	}
 	switch {
 	case readErr == unix.ENODEV:
@@ -160,6 +179,7 @@ func (d *Device) dispatchRequest(input *buffer, byteCount int) *buffer {
 			viewRequest[fuse.InitIn](request).Flags2 &^= optionalCapabilities >> 32
 		}
 		d.capabilities = viewRequest[fuse.InitIn](request).Flags64()
+		d.initRequest = slices.Clone(request.bytes)
 		d.answerRequest(request)
 		raiseReadAhead(d.directory) // the reply to INIT would lower it again
 	case opcodeNotifyReply:

@@ -118,6 +118,8 @@ func (d *Device) sendMessage(parts ...[]byte) (writeErr error) {
 		return os.ErrClosed
 	}
 	defer d.notifications.RUnlock()
+	d.ownCallCount.Add(1)
+	defer d.ownCallCount.Add(-1)
 	if err := d.conn.Control(func(descriptor uintptr) { _, writeErr = unix.Writev(int(descriptor), parts) }); err != nil {
 		return err
 	}

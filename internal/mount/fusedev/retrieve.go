@@ -28,6 +28,8 @@ func (d *Device) RetrieveBytes(node, offset uint64, length uint32) []byte {
 	id, reply := d.retrievals.lastID.Add(1), make(chan []byte, 1)
 	d.retrievals.replyByID.Store(id, reply)
 	defer d.retrievals.replyByID.Delete(id)
+	d.ownCallCount.Add(1)
+	defer d.ownCallCount.Add(-1)
 	body := fuse.NotifyRetrieveOut{NotifyUnique: id, Nodeid: node, Offset: offset, Size: length}
 	if d.sendNotification(fuse.NOTIFY_RETRIEVE_CACHE, viewBytes(&body), nil) != nil {
 		return nil

@@ -70,6 +70,10 @@ func (d *Device) startRingProbe(options fuse.MountOptions) {
 	probe.RawFileSystem = fuse.NewDefaultRawFileSystem()
 	probe.server = fuse.NewProtocolServer(probe, &options)
 	probe.done = make(chan struct{})
+	if d.initRequest != nil { // The result is that of the predecessor.
+		close(probe.done)
+		return
+	}
 	go func() {
 		defer close(probe.done)
 		runtime.LockOSThread() // The end of the thread also ends the kernel's workers for its ring.

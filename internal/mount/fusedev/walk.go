@@ -25,6 +25,8 @@ func (d *Device) WalkPath(names []string) {
 		walker := uint32(unix.Gettid())
 		d.walkers.Store(walker, nil)
 		defer d.walkers.Delete(walker)
+		d.ownCallCount.Add(1)
+		defer d.ownCallCount.Add(-1)
 		for startTime := time.Now(); time.Since(startTime) < walkTimeout; time.Sleep(stallPollInterval) {
 			err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, 0, &unix.Statx_t{})
 			if !errors.Is(err, unix.ESTALE) {

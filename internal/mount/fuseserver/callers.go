@@ -115,16 +115,6 @@ type claimRegistry struct {
 	registrationByID map[uint64]caller.Registration
 }
 
-// ShareClaims makes host fence the programs that have lost a lock on the earlier and concurrent mounts of identity, and
-// lets those fence its own. device is the st_dev of the mount. stop must precede host.Close, even after an error.
-func ShareClaims(host *session.Session, identity caller.Host, device uint64) (stop func(), err error) {
-	registry := &claimRegistry{registrationByID: map[uint64]caller.Registration{}}
-	err = registry.shared.Open(identity, device)
-	host.SetClaimRegistry(registry)
-	host.Remote().SetLockDeadlineObserver(registry.shared.SetDeadline)
-	return registry.shared.Close, err
-}
-
 // RecordClaim implements session.ClaimRegistry. A claim that changes is listed at all times.
 func (r *claimRegistry) RecordClaim(claim session.Claim, state session.ClaimState) {
 	r.mutex.Lock()

@@ -10,7 +10,6 @@
 package fuseserver
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"math"
@@ -23,11 +22,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
-	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/mount/fusedev"
-	"duplexfs.dev/duplexfs/internal/mount/versionsfs"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -80,43 +77,6 @@ type server struct {
 	descriptions map[uint64]*description
 	listings     map[uint64]*listing
 	lastHandle   uint64
-}
-
-// Serve presents host on device until it is unmounted or ctx ends.
-func Serve(ctx context.Context, device *fusedev.Device, host *session.Session, config Config) error {
-	s := &server{
-		RawFileSystem:  fuse.NewDefaultRawFileSystem(),
-		config:         config,
-		session:        host,
-		remote:         host.Remote(),
-		device:         device,
-		isRootSquashed: host.Remote().Terms().RootSquash,
-		errorLogging:   rate.Sometimes{First: 10, Interval: time.Second},
-		pageCachers:    map[*node]struct{}{},
-		activeReaders:  setByOpener[*node]{},
-		mappers:        setByOpener[*description]{},
-		descriptions:   map[uint64]*description{},
-		listings:       map[uint64]*listing{},
-	}
-	s.addRoot(s.remote.Root().Location, s.remote.GetInitialRootStat())
-	s.remote.SetDirectoryObserver(s)
-	host.SetAccessCheck(s.checkOpenerAccess)
-	withVersions := versionsfs.Wrap(s, versionsfs.Config{
-		Gateway:         s.remote,
-		GetDirectory:    func(id uint64) model.InodeID { return s.makeLocation(id, "").Directory },
-		ConvertError:    s.convertError,
-		Has32BitNumbers: config.Has32BitNumbers,
-	})
-	return device.Serve(ctx, withVersions, fuse.MountOptions{
-		Name:               "duplexfs",
-		Debug:              config.LogsRequests,
-		MaxBackground:      maxBackgroundCount,
-		EnableLocks:        true,
-		DisableReadDirPlus: true,
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP |
-			fuse.CAP_NO_EXPORT_SUPPORT,
-		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
-	})
 }
 
 // StatFs reports a fixed large capacity, because a bucket has no limit.

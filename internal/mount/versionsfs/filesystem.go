@@ -67,8 +67,11 @@ type fileSystem struct {
 	idCount uint64
 }
 
+// FileSystem is a fuse.RawFileSystem.
+type FileSystem = fileSystem
+
 // Wrap returns wrapped with a directory of histories in each directory that has no entry of that name.
-func Wrap(wrapped fuse.RawFileSystem, config Config) fuse.RawFileSystem {
+func Wrap(wrapped fuse.RawFileSystem, config Config) *FileSystem {
 	return &fileSystem{
 		RawFileSystem: wrapped, config: config, nodes: map[uint64]*node{}, idByKey: map[nodeKey]uint64{},
 		readers: map[uint64]*reader{}, listings: map[uint64]*listing{},

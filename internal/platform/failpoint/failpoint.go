@@ -13,3 +13,15 @@ const (
 	SnapshotReads     Mechanism = "snapshot-reads"
 	Audit             Mechanism = "audit"
 )
+
+// Step names a point at which a test build kills itself, if DUPLEXFS_FAILPOINT has that name.
+type Step string
+
+// The steps of a takeover. The first three are those of the predecessor.
+const (
+	TakeoverSuspended Step = "takeover-suspended"
+	TakeoverSent      Step = "takeover-sent"
+	TakeoverCommitted Step = "takeover-committed"
+	TakeoverReceived  Step = "takeover-received"
+	TakeoverAccepted  Step = "takeover-accepted"
+)

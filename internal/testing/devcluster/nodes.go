@@ -106,7 +106,7 @@ func (c *Cluster) defineStores() error {
 		return err
 	}
 	for _, store := range c.Stores {
-		store.binary = binary
+		store.Binary = binary
 		store.environment = []string{control.AccessKeyVariable + "=" + credentials.AccessKey, control.SecretKeyVariable + "=" + credentials.SecretKey}
 		// An older Config.Binary would refuse the flag.
 		store.environment = append(store.environment, "DUPLEXFS_STORE_LOST_EVENT_LOG="+string(c.Info.LostEventLog))

@@ -27,7 +27,10 @@ const (
 type Process struct {
 	Name string // gateway-1, store-1 or h0; also the name in its certificate.
 	// Args is the command line of the next start, without the executable.
-	Args         []string
+	Args []string
+	// Binary, if set, replaces Config.Binary, and Env follows Config.Env, from the next start or takeover.
+	Binary       string
+	Env          []string
 	LogPath      string
 	TLSDirectory string
 	DebugAddress string // Metrics and pprof. A mount has one only with Config.Profiling or Config.FaultInjection.
@@ -40,7 +43,6 @@ type Process struct {
 	MountPath     string // Mounts only.
 
 	cluster     *Cluster
-	binary      string // If set, it replaces Config.Binary.
 	environment []string
 	current     atomic.Pointer[execution]
 }
@@ -135,50 +137,60 @@ func (p *Process) terminate(signal syscall.Signal) {
 }
 
 func (p *Process) start(ctx context.Context) error {
-	deathSignal, checkReady := syscall.SIGKILL, p.checkHealthy
+	checkReady := p.checkHealthy
 	if p.MountPath != "" {
-		// SIGTERM lets an orphaned mount unmount itself.
-		deathSignal, checkReady = syscall.SIGTERM, func(ctx context.Context) error { return checkServing(ctx, p.MountPath) }
+		checkReady = func(ctx context.Context) error { return checkServing(ctx, p.MountPath) }
 		if err := DetachMount(p.MountPath); err != nil {
 			return err
 		}
 	}
-	logFile, err := os.OpenFile(p.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	started, err := p.startExecution(p.Args, p.Env)
 	if err != nil {
 		return err
 	}
+	p.current.Store(started)
+	return waitUntilReady(ctx, p.Name, []*Process{p}, checkReady)
+}
+
+func (p *Process) startExecution(args, extraEnv []string) (*execution, error) {
+	logFile, err := os.OpenFile(p.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
 	defer logFile.Close()
 
-	command := exec.Command(cmp.Or(p.binary, p.cluster.Config.Binary), p.Args...)
+	command := exec.Command(cmp.Or(p.Binary, p.cluster.Config.Binary), args...)
 	// The user's own AWS profile, token or endpoint must not reach the cluster's processes, nor the
 	// settings of a real deployment on this machine.
 	inherited := slices.DeleteFunc(os.Environ(), regexp.MustCompile(`^(AWS|DUPLEXFS_(GATEWAY|MOUNT|STORE))_`).MatchString)
 	inherited = append(inherited, "DUPLEXFS_CONFIG="+os.DevNull)
-	command.Env = slices.Concat(inherited, p.environment, p.cluster.Config.Env)
+	command.Env = slices.Concat(inherited, p.environment, p.cluster.Config.Env, extraEnv)
 	command.Stdout, command.Stderr = logFile, logFile
 	// A separate process group keeps Ctrl-C from stopping the gateways before the mounts.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: deathSignal}
-	started := make(chan error)
-	go p.runCommand(command, started)
-	if err := <-started; err != nil {
-		return fmt.Errorf("start %s: %w", p.Name, err)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if p.MountPath != "" { // SIGTERM lets an orphaned mount unmount itself.
+		command.SysProcAttr.Pdeathsig = syscall.SIGTERM
 	}
-	return waitUntilReady(ctx, p.Name, []*Process{p}, checkReady)
+
+	run, started := &execution{command: command, exited: make(chan struct{})}, make(chan error)
+	go p.runCommand(run, started)
+	if err := <-started; err != nil {
+		return nil, fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	return run, nil
 }
 
-func (p *Process) runCommand(command *exec.Cmd, started chan<- error) {
+func (p *Process) runCommand(run *execution, started chan<- error) {
 	// Pdeathsig is sent when the parent thread exits, so that thread must outlive the child.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if err := command.Start(); err != nil {
-		started <- err
+	defer close(run.exited)
+	err := run.command.Start()
+	started <- err
+	if err != nil {
 		return
 	}
-	current := &execution{command: command, exited: make(chan struct{})}
-	defer close(current.exited)
-	p.current.Store(current)
-	started <- nil
-	if err := command.Wait(); !current.isExitExpected.Load() {
+	if err := run.command.Wait(); !run.isExitExpected.Load() {
 		slog.Warn("process exited", "process", p.Name, "error", err, "log", p.LogPath)
 	}
 }

@@ -70,6 +70,20 @@ func TestPromisesHoldWhenFaultsOutlastMountTimeout(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldDuringTakeovers(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"host-takeover", "host-takeover-kill"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := newTestConfig(t, 1, name)
+			config.Duration, config.FaultInterval = 10*time.Second, 500*time.Millisecond
+			report := Run(t.Context(), config)
+			requireSuccess(t, report)
+			require.Positive(t, report.FaultCounts[name])
+		})
+	}
+}
+
 func TestSeedSelectsOnlySettingsThatAreNotGiven(t *testing.T) {
 	config := Config{Seed: 33, HasVariants: true}
 	require.Equal(t, "--gateways=3 --idle-time=5m0s --gateway-arg=--eager-import-rate=0 --mount-arg=--timeout=3s",

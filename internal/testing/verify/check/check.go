@@ -141,6 +141,10 @@ type checker struct {
 }
 
 func newChecker(record *history.History) *checker {
+	record = new(*record)
+	record.Faults = slices.DeleteFunc(slices.Clone(record.Faults), func(fault history.Fault) bool {
+		return fault.Name == history.Takeover
+	})
 	c := &checker{
 		History:         record,
 		result:          Result{CheckCounts: map[Promise]int{}},

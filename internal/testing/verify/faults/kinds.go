@@ -41,6 +41,8 @@ func listKinds() []Kind {
 	addKind("stutter", stutterProcess, Gateway, Host)
 	addKind("pause-lock-holder", pauseLockHolder, Host)
 	addKind("pause-lockless-writer", pauseLocklessWriter, Host)
+	addKind("takeover", takeOverMount, Host)
+	addKind("takeover-kill", killTakeover, Host)
 	addKind("power-loss", killTier, Gateway, Store)
 	addKind("power-loss-all", killEverything, Gateway)
 	addKind("wiped-disk", withDamageableNode(wipeDisk), Gateway, Store)
@@ -87,12 +89,14 @@ func ListNames() []string {
 // SelectKinds returns the kinds whose names match any of the glob patterns. The pattern "none"
 // matches nothing. A destroyed node never returns, so those kinds need their exact name, and
 // exclude the other kinds of their domain. The long kinds also need their exact name, because they would fill a short run.
+// So do the takeovers, which leaves each seed its earlier schedule.
 func SelectKinds(patterns []string) ([]Kind, error) {
 	var selected []Kind
 	for _, pattern := range patterns {
 		matches := slices.DeleteFunc(listKinds(), func(kind Kind) bool {
 			isMatch, _ := path.Match(pattern, kind.Name)
-			return !isMatch || strings.Contains(kind.Name, "-long-") && pattern != kind.Name
+			isOptional := strings.Contains(kind.Name, "-long-") || strings.Contains(kind.Name, "-takeover")
+			return !isMatch || isOptional && pattern != kind.Name
 		})
 		if len(matches) == 0 && pattern != "none" {
 			return nil, fmt.Errorf("fault pattern %q matches none of: %s", pattern, strings.Join(ListNames(), ", "))

@@ -253,6 +253,9 @@ const BucketOutage = "bucket-outage"
 // LocklessPause is the name of the fault that pauses a host with unsaved data and without a lock.
 const LocklessPause = "host-pause-lockless-writer"
 
+// Takeover is the name of the fault that replaces the process of a mount. It excuses nothing.
+const Takeover = "host-takeover"
+
 // External is the name of the unknown faults of a cluster that the checker did not start.
 const External = "external"
 
@@ -275,7 +278,8 @@ func (f Fault) SparesHost(host string) bool {
 
 // KillsMount reports whether the fault ends the mount process of host.
 func (f Fault) KillsMount(host string) bool {
-	return f.Name == "gateway-power-loss-all" || f.Name == "host-kill" && !f.SparesHost(host)
+	return f.Name == "gateway-power-loss-all" || (f.Name == "host-kill" || f.Name == "host-takeover-kill") &&
+		!f.SparesHost(host)
 }
 
 // Overlaps reports whether the fault may have been in force between start and end.
