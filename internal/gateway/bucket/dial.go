@@ -50,10 +50,11 @@ func (d *dialer) dial(ctx context.Context) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	stream := plain
-	socket, err := plain.(*net.TCPConn).SyscallConn()
+	socket := &watchedSocket{TCPConn: plain.(*net.TCPConn)}
+	var stream net.Conn = socket
+	rawSocket, err := socket.SyscallConn()
 	if err == nil { // Otherwise the kernel goes on sending a write after its timeout, or after the gateway's crash.
-		err = plain.(*net.TCPConn).SetLinger(0)
+		err = socket.SetLinger(0)
 	}
 	if err == nil && d.proxy != nil {
 		stream, err = d.openTunnel(ctx, stream)
@@ -65,7 +66,8 @@ func (d *dialer) dial(ctx context.Context) (*connection, error) {
 		plain.Close()
 		return nil, err
 	}
-	return &connection{Conn: stream, socket: socket, reader: bufio.NewReaderSize(stream, 16<<10)}, nil
+	reader := bufio.NewReaderSize(stream, 16<<10)
+	return &connection{Conn: stream, socket: socket, rawSocket: rawSocket, reader: reader}, nil
 }
 
 // secureStream adds TLS if the scheme of peer asks for it.

@@ -108,25 +108,32 @@ func (e *endpoint) sendForXML(ctx context.Context, request *request, result any)
 }
 
 func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.Duration) (*response, error) {
+	return e.sendAttempt(ctx, request, timeout, nil)
+}
+
+// sendAttempt is sendOnce with a hedge, which may be nil.
+func (e *endpoint) sendAttempt(
+	ctx context.Context, request *request, timeout time.Duration, hedge *hedge,
+) (*response, error) {
 	start := clock.Now()
 	transfer := e.beginTransfer(request.operation, start)
-	response, failure := e.exchange(ctx, request, start, timeout)
+	response, failure := e.exchange(ctx, request, start, timeout, hedge)
 	if failure != nil && failure.ServiceCode == "SignatureDoesNotMatch" && request.hasTwoCanonicalForms() {
 		alternative := *request
 		alternative.collapsesAllSpaces = true
-		response, failure = e.exchange(ctx, &alternative, clock.Now(), timeout)
+		response, failure = e.exchange(ctx, &alternative, clock.Now(), timeout, hedge)
 	}
 	if failure != nil && failure.ServiceCode == "MetadataTooLarge" {
 		e.countsMetadataPrefix.Store(true)
 	}
-	end := clock.Now()
+	end, isCanceled := clock.Now(), ctx.Err() != nil || hedge.hasResult()
 	request.operation.duration.Observe((end - start).Seconds())
 	if failure == nil || failure.status.Code != status.Unavailable {
 		e.failureBalance.Add(-1)
-	} else if ctx.Err() == nil {
+	} else if !isCanceled {
 		e.failureBalance.Add(1)
 	}
-	if ctx.Err() == nil {
+	if !isCanceled {
 		e.recordRead(request, failure)
 	}
 	if failure == nil {
@@ -141,7 +148,7 @@ func (e *endpoint) sendOnce(ctx context.Context, request *request, timeout time.
 	if code != status.Unavailable && code != status.PermissionDenied && code != status.InvalidArgument {
 		e.recordContact(start)
 	}
-	if code != status.NotFound && code != status.Stale && ctx.Err() == nil {
+	if code != status.NotFound && code != status.Stale && !isCanceled {
 		requestErrors.WithLabelValues(request.operation.name).Inc()
 	}
 	return nil, failure
@@ -155,7 +162,9 @@ func (e *endpoint) recordContact(start time.Duration) {
 	}
 }
 
-func (e *endpoint) exchange(ctx context.Context, request *request, now, timeout time.Duration) (*response, *Error) {
+func (e *endpoint) exchange(
+	ctx context.Context, request *request, now, timeout time.Duration, hedge *hedge,
+) (*response, *Error) {
 	for _, header := range request.headers {
 		if !isValidHeader(header) {
 			message := fmt.Sprintf("header %q has a character that HTTP does not permit", header.name)
@@ -166,7 +175,7 @@ func (e *endpoint) exchange(ctx context.Context, request *request, now, timeout 
 	if err != nil {
 		return nil, newTransportError(request, false, fmt.Errorf("get credentials: %w", err))
 	}
-	connection, err := e.pool.acquire(ctx)
+	connection, err := e.pool.acquire(ctx, hedge)
 	if err != nil {
 		return nil, newTransportError(request, false, err)
 	}
@@ -178,7 +187,7 @@ func (e *endpoint) exchange(ctx context.Context, request *request, now, timeout 
 	connection.head = e.signer.appendHead(connection.head[:0], request, credentials, signingTime)
 	bodyBytes := request.countBodyBytes()
 	timeout += request.extraTimeout + time.Duration(bodyBytes+len(request.destination))*(time.Second/minBytesPerSecond)
-	response, err := connection.exchange(ctx, request, timeout)
+	response, err := connection.exchange(ctx, request, timeout, hedge)
 	if err != nil {
 		return nil, newTransportError(request, true, err)
 	}
@@ -203,7 +212,8 @@ func (e *endpoint) exchange(ctx context.Context, request *request, now, timeout 
 }
 
 func isValidHeader(header field) bool {
-	return !strings.ContainsAny(header.name, "\r\n: ") && !strings.ContainsAny(header.value, "\r\n")
+	return !strings.ContainsAny(header.name, "\r\n: ") &&
+		strings.IndexByte(header.value, '\r') < 0 && strings.IndexByte(header.value, '\n') < 0
 }
 
 func (e *endpoint) observeDate(dateHeader string, headerTime time.Duration) *timeSample {

@@ -36,7 +36,7 @@ type Error struct {
 	// isFromProxy means that the response lacks the marks of an S3 response, so it says nothing about the key.
 	isFromProxy bool
 	// pageHeader is that of such a response with a successful status.
-	pageHeader http.Header
+	pageHeader headerList
 	status     status.Error
 	cause      error
 }
@@ -130,7 +130,7 @@ type errorDocument struct {
 
 func decodeResponseError(request *request, response *response) *Error {
 	var document errorDocument
-	if unmarshalXML(response.body, &document) != nil {
+	if len(response.body) > 0 && unmarshalXML(response.body, &document) != nil {
 		document.Code = gjson.GetBytes(response.body, "__type").String()
 		document.Message = gjson.GetBytes(response.body, "message").String()
 	}

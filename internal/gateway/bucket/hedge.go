@@ -2,9 +2,10 @@ package bucket
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/platform/workqueue"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 const (
@@ -14,6 +15,21 @@ const (
 	// maxHedgesPerSecond bounds the load that is added to a store that is slow for every request.
 	maxHedgesPerSecond = 50
 )
+
+// hedge is the second attempt of a read. It costs nothing until the first attempt calls startTimer.
+type hedge struct {
+	endpoint *endpoint
+	request  *request
+	timeout  time.Duration
+	// dueTime is on clock.Now.
+	dueTime time.Duration
+
+	// timer is nil until startTimer. ctx then ends with either attempt.
+	timer  *time.Timer
+	ctx    context.Context
+	cancel context.CancelFunc
+	result atomic.Pointer[attemptResult]
+}
 
 type attemptResult struct {
 	response *response
@@ -25,25 +41,51 @@ func (e *endpoint) sendHedged(ctx context.Context, request *request, timeout tim
 	if request.operation != headObject && request.operation != getObjectRange {
 		return e.sendOnce(ctx, request, timeout)
 	}
-	var primary attemptResult
-	result := workqueue.RunHedged(ctx, hedgeDelay+time.Duration(len(request.destination))*hedgeDelayPerByte,
-		func(ctx context.Context) attemptResult {
-			primary.response, primary.err = e.sendOnce(ctx, request, timeout)
-			return primary
-		},
-		func(ctx context.Context) (attemptResult, bool) {
-			if !e.hedgeLimit.Allow() {
-				return attemptResult{}, false
-			}
-			backup := *request
-			if backup.destination != nil {
-				backup.destination = make([]byte, len(request.destination))
-			}
-			response, err := e.sendOnce(ctx, &backup, timeout)
-			return attemptResult{response, err}, !IsTransient(err)
-		})
-	if result.err == nil && result.response != primary.response {
+	delay := hedgeDelay + time.Duration(len(request.destination))*hedgeDelayPerByte
+	second := &hedge{endpoint: e, request: request, timeout: timeout, dueTime: clock.Now() + delay}
+	response, err := e.sendAttempt(ctx, request, timeout, second)
+	if second.timer == nil {
+		return response, err
+	}
+	second.timer.Stop()
+	second.cancel()
+	result := second.result.Load()
+	if result == nil {
+		return response, err
+	}
+	if result.err == nil {
 		copy(request.destination, result.response.body)
 	}
 	return result.response, result.err
 }
+
+// startTimer returns the context of the first attempt from now on. h may be nil.
+func (h *hedge) startTimer(ctx context.Context) context.Context {
+	if h == nil {
+		return ctx
+	}
+	if h.timer == nil {
+		h.ctx, h.cancel = context.WithCancel(ctx)
+		h.timer = time.AfterFunc(h.dueTime-clock.Now(), h.sendRequest)
+	}
+	return h.ctx
+}
+
+// sendRequest can outlive sendHedged.
+func (h *hedge) sendRequest() {
+	if !h.endpoint.hedgeLimit.Allow() {
+		return
+	}
+	repeated := *h.request
+	if repeated.destination != nil {
+		repeated.destination = make([]byte, len(repeated.destination))
+	}
+	response, err := h.endpoint.sendOnce(h.ctx, &repeated, h.timeout)
+	if !IsTransient(err) {
+		h.result.Store(&attemptResult{response, err})
+		h.cancel()
+	}
+}
+
+// hasResult reports whether the second attempt has canceled the first. h may be nil.
+func (h *hedge) hasResult() bool { return h != nil && h.result.Load() != nil }

@@ -39,17 +39,11 @@ const (
 	accessTimeName  = "file-atime"
 )
 
-// preservedHeaders maps the canonical form of each header that a new version inherits to its lower-case form.
-var preservedHeaders = map[string]string{}
-
-func init() {
-	for _, name := range []string{
-		cacheControlHeader, "content-disposition", "content-encoding", "content-language", "expires",
-		"x-amz-website-redirect-location", storageClassHeader, encryptionHeader,
-		kmsKeyHeader, "x-amz-server-side-encryption-bucket-key-enabled",
-	} {
-		preservedHeaders[http.CanonicalHeaderKey(name)] = name
-	}
+// preservedHeaders are those that a new version inherits.
+var preservedHeaders = [...]string{
+	cacheControlHeader, "content-disposition", "content-encoding", "content-language", "expires",
+	"x-amz-website-redirect-location", storageClassHeader, encryptionHeader,
+	kmsKeyHeader, "x-amz-server-side-encryption-bucket-key-enabled",
 }
 
 // Metadata is everything about a version that a write can set, other than its bytes.
@@ -235,7 +229,7 @@ func (c *Client) addMetadata(r *request, metadata *Metadata) {
 	}
 }
 
-func decodeObject(key string, header http.Header) *Object {
+func decodeObject(key string, header headerList) *Object {
 	object := &Object{ObjectRef: model.ObjectRef{Key: key, Version: getVersionID(header), ETag: quoteETag(header.Get("Etag"))}}
 	object.Size, _ = strconv.ParseUint(header.Get("Content-Length"), 10, 64)
 	object.LastModified, _ = http.ParseTime(header.Get("Last-Modified"))
@@ -247,22 +241,40 @@ func decodeObject(key string, header http.Header) *Object {
 	object.Lock = decodeObjectLock(header)
 	object.IsInArchiveTier = header.Get("X-Amz-Archive-Status") != ""
 	object.TagCount = int(parseUint32(header.Get("X-Amz-Tagging-Count"), 10, 0))
-	for name, values := range header {
-		if userName, isUser := strings.CutPrefix(name, "X-Amz-Meta-"); isUser {
-			object.Metadata.SetUser(strings.ToLower(userName), strings.Join(values, ","))
-		} else if lowerName := preservedHeaders[name]; lowerName != "" {
-			if object.Metadata.Headers == nil {
-				object.Metadata.Headers = map[string]string{}
-			}
-			object.Metadata.Headers[lowerName] = strings.Join(values, ",")
-		}
-	}
+	object.Metadata.decodeHeaders(header)
 	object.Metadata.decodeOverflow()
 	return object
 }
 
+func (m *Metadata) decodeHeaders(header headerList) {
+	for _, item := range header {
+		if len(item.name) >= len(userPrefix) && isHeaderName(item.name[:len(userPrefix)], userPrefix) {
+			m.User = joinValue(m.User, strings.ToLower(item.name[len(userPrefix):]), item.value)
+			continue
+		}
+		for _, name := range &preservedHeaders {
+			if isHeaderName(item.name, name) {
+				m.Headers = joinValue(m.Headers, name, item.value)
+			}
+		}
+	}
+}
+
+// joinValue adds value to the comma-separated list of name in values, which may be nil.
+func joinValue(values map[string]string, name, value string) map[string]string {
+	if values == nil {
+		return map[string]string{name: value}
+	}
+	previous, exists := values[name]
+	if exists {
+		value = previous + "," + value
+	}
+	values[name] = value
+	return values
+}
+
 // getVersionID returns "null" for an object from before versioning, as a listing does.
-func getVersionID(header http.Header) model.VersionID {
+func getVersionID(header headerList) model.VersionID {
 	return model.VersionID(cmp.Or(header.Get("X-Amz-Version-Id"), "null"))
 }
 

@@ -29,7 +29,7 @@ type ObjectLock struct {
 	RetentionMode, RetainUntil string
 }
 
-func decodeObjectLock(header http.Header) ObjectLock {
+func decodeObjectLock(header headerList) ObjectLock {
 	hasLegalHold := header.Get(legalHoldHeader) == "ON"
 	return ObjectLock{hasLegalHold, header.Get(retentionModeHeader), header.Get(retainUntilHeader)}
 }

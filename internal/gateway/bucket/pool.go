@@ -28,7 +28,7 @@ const (
 	// maxResponseBytes bounds a response body that has no destination buffer.
 	maxResponseBytes = 256 << 20
 	// maxCoalescedBytes is the largest request body that is copied, to share a TLS record with the head.
-	maxCoalescedBytes = 8 << 10
+	maxCoalescedBytes = 16 << 10
 )
 
 // connectionPool is an HTTP/1.1 client that does all I/O in the calling goroutine. Unlike
@@ -42,7 +42,8 @@ type connectionPool struct {
 
 type connection struct {
 	net.Conn
-	socket     syscall.RawConn
+	socket     *watchedSocket
+	rawSocket  syscall.RawConn
 	reader     *bufio.Reader
 	head       []byte // request line and headers of the next request
 	idleSince  time.Time
@@ -51,8 +52,8 @@ type connection struct {
 	serverTime *timeSample
 }
 
-// acquire returns a connection that the caller must release.
-func (p *connectionPool) acquire(ctx context.Context) (*connection, error) {
+// acquire returns a connection that the caller must release. hedge may be nil.
+func (p *connectionPool) acquire(ctx context.Context, hedge *hedge) (*connection, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -62,7 +63,7 @@ func (p *connectionPool) acquire(ctx context.Context) (*connection, error) {
 		}
 		idle.Close()
 	}
-	return p.dial(ctx)
+	return p.dial(hedge.startTimer(ctx))
 }
 
 func (p *connectionPool) popIdle() *connection {
@@ -105,7 +106,7 @@ func (p *connectionPool) closeIdle() {
 // isOpen reports whether the server has neither closed the idle connection nor written to it.
 func (c *connection) isOpen() bool {
 	var peekErr error
-	err := c.socket.Control(func(descriptor uintptr) {
+	err := c.rawSocket.Control(func(descriptor uintptr) {
 		var buffer [1]byte
 		_, peekErr = unix.Read(int(descriptor), buffer[:])
 	})
@@ -113,14 +114,15 @@ func (c *connection) isOpen() bool {
 }
 
 // exchange sends c.head and the body of request, and reads the response.
-func (c *connection) exchange(ctx context.Context, request *request, timeout time.Duration) (*response, error) {
-	_ = c.SetDeadline(time.Now().Add(timeout))
-	stopWatching := context.AfterFunc(ctx, func() { _ = c.SetDeadline(time.Unix(1, 0)) })
+func (c *connection) exchange(
+	ctx context.Context, request *request, timeout time.Duration, hedge *hedge,
+) (*response, error) {
+	c.socket.beginExchange(ctx, hedge, timeout)
 	// A server may refuse a request and close before it has read the body, so a response is
 	// read even after a write error.
 	writeErr := c.writeRequest(request)
 	response, isReusable, err := c.readResponse(request)
-	c.isReusable = stopWatching() && isReusable && writeErr == nil
+	c.isReusable = c.socket.endExchange() && isReusable && writeErr == nil
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), writeErr, err)
 	}
@@ -129,6 +131,7 @@ func (c *connection) exchange(ctx context.Context, request *request, timeout tim
 
 func (c *connection) writeRequest(request *request) error {
 	if request.countBodyBytes() > maxCoalescedBytes {
+		c.socket.startWatch()
 		buffers := append(net.Buffers{c.head}, request.body...)
 		_, err := buffers.WriteTo(c.Conn)
 		return err
@@ -144,6 +147,37 @@ func (c *connection) writeRequest(request *request) error {
 var headRequest = &http.Request{Method: http.MethodHead}
 
 func (c *connection) readResponse(request *request) (result *response, isReusable bool, err error) {
+	_, err = c.reader.Peek(1)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	var body io.Reader = c.reader
+	head, isReusable := readPlainHead(c.reader)
+	if !isReusable {
+		parsed, err := c.readOtherHead(request)
+		if err != nil {
+			return nil, false, err
+		}
+		head = plainHead{parsed.StatusCode, newHeaderList(parsed.Header), parsed.ContentLength}
+		body, isReusable = parsed.Body, !parsed.Close
+	}
+	result = &response{httpStatus: head.httpStatus, header: head.header, headerTime: clock.Now()}
+	if request.operation.method != http.MethodHead {
+		result.body, err = readBody(&head, body, request.destination)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	// MinIO closes the connection without notice after it has refused a request with a body.
+	isRefusedUpload := head.httpStatus >= http.StatusMultipleChoices && len(request.body) > 0
+	return result, isReusable && !isRefusedUpload, nil
+}
+
+// readOtherHead reads a head that is no plainHead, and skips informational ones.
+func (c *connection) readOtherHead(request *request) (*http.Response, error) {
 	var original *http.Request
 	if request.operation.method == http.MethodHead {
 		original = headRequest
@@ -152,34 +186,24 @@ func (c *connection) readResponse(request *request) (result *response, isReusabl
 	for err == nil && parsed.StatusCode < http.StatusOK {
 		parsed, err = http.ReadResponse(c.reader, original)
 	}
-	if err != nil {
-		return nil, false, err
-	}
-	headerTime := clock.Now()
-	body, err := readBody(parsed, request.destination)
-	if err != nil {
-		return nil, false, err
-	}
-	// MinIO closes the connection without notice after it has refused a request with a body.
-	isRefusedUpload := parsed.StatusCode >= http.StatusMultipleChoices && len(request.body) > 0
-	return &response{parsed.StatusCode, parsed.Header, body, headerTime}, !parsed.Close && !isRefusedUpload, nil
+	return parsed, err
 }
 
-func readBody(parsed *http.Response, destination []byte) ([]byte, error) {
+func readBody(head *plainHead, body io.Reader, destination []byte) ([]byte, error) {
 	switch {
-	case destination != nil && parsed.StatusCode < http.StatusMultipleChoices:
-		if parsed.ContentLength != int64(len(destination)) {
-			return nil, fmt.Errorf("response has %d bytes, expected %d", parsed.ContentLength, len(destination))
+	case destination != nil && head.httpStatus < http.StatusMultipleChoices:
+		if head.contentLength != int64(len(destination)) {
+			return nil, fmt.Errorf("response has %d bytes, expected %d", head.contentLength, len(destination))
 		}
-	case parsed.Body == http.NoBody:
+	case body == http.NoBody || head.contentLength == 0:
 		return nil, nil
-	case parsed.ContentLength > maxResponseBytes:
-		return nil, fmt.Errorf("response has %d bytes, the limit is %d", parsed.ContentLength, maxResponseBytes)
-	case parsed.ContentLength < 0:
-		return io.ReadAll(http.MaxBytesReader(nil, parsed.Body, maxResponseBytes))
+	case head.contentLength > maxResponseBytes:
+		return nil, fmt.Errorf("response has %d bytes, the limit is %d", head.contentLength, maxResponseBytes)
+	case head.contentLength < 0:
+		return io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(body), maxResponseBytes))
 	default:
-		destination = make([]byte, parsed.ContentLength)
+		destination = make([]byte, head.contentLength)
 	}
-	_, err := io.ReadFull(parsed.Body, destination)
+	_, err := io.ReadFull(body, destination)
 	return destination, err
 }

@@ -33,13 +33,13 @@ func BenchmarkConnections(b *testing.B) {
 		require.NoError(b, err)
 		template.URL.Scheme, template.URL.Host = address.Scheme, address.Host
 		measureRequests(b, sent.operation.method+"/Pool", func(ctx context.Context) error {
-			connection, err := pool.acquire(ctx)
+			connection, err := pool.acquire(ctx, nil)
 			if err != nil {
 				return err
 			}
 			defer pool.release(connection)
 			connection.head = signRequest(connection.head)
-			_, err = connection.exchange(ctx, sent, writeTimeout)
+			_, err = connection.exchange(ctx, sent, writeTimeout, nil)
 			return err
 		})
 		measureRequests(b, sent.operation.method+"/Transport", func(ctx context.Context) error {

@@ -122,7 +122,7 @@ func (r *request) countBodyBytes() int {
 
 type response struct {
 	httpStatus int
-	header     http.Header
+	header     headerList
 	body       []byte
 	// headerTime is the clock.Now() at which the header arrived. The body of a copy can follow minutes later.
 	headerTime time.Duration

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash"
 	"hash/crc32"
+	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -145,5 +146,7 @@ func makeWrittenRef(request *request, response *response, etag string, size uint
 	if etag == "" {
 		return model.ObjectRef{}, newTransportError(request, true, errors.New("response has no ETag"))
 	}
-	return model.ObjectRef{Key: request.subject, Version: getVersionID(response.header), ETag: quoteETag(etag), Size: size}, nil
+	// Caches keep the result, which must not retain the whole head.
+	version, etag := model.VersionID(strings.Clone(string(getVersionID(response.header)))), strings.Clone(etag)
+	return model.ObjectRef{Key: request.subject, Version: version, ETag: quoteETag(etag), Size: size}, nil
 }
