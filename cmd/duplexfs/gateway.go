@@ -17,6 +17,7 @@ func init() {
     --queue-url https://sqs.eu-west-1.amazonaws.com/111122223333/claims-events`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			governor.AdviseHugeHeap()
 			defer governor.StartForNode(governor.GatewayPolicy)()
 			return gateway.Run(command.Context(), &config)
 		},

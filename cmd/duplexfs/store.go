@@ -31,6 +31,7 @@ func init() {
 			storeConfig.Root = control.Credentials{AccessKey: os.Getenv(control.AccessKeyVariable), SecretKey: os.Getenv(control.SecretKeyVariable)}
 			// Fewer shards than a gateway's default give larger batches.
 			nodeConfig.ShardCount = cmp.Or(nodeConfig.ShardCount, max(len(nodeConfig.Peers), 3))
+			governor.AdviseHugeHeap()
 			defer governor.StartForNode(governor.StorePolicy)()
 			return runStore(command.Context(), nodeConfig, storeConfig, address)
 		},
