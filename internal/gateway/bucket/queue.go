@@ -144,6 +144,7 @@ func (q *queueConsumer) dispatchBatch(ctx context.Context) (messageBatch, error)
 	}
 	batch, err := q.receiveBatch(ctx)
 	q.goroutines.Go(func() {
+		workqueue.GrowStack()
 		defer q.handlerSlots.Release(weight)
 		if err := cmp.Or(err, q.handleBatch(ctx, &batch)); err != nil && ctx.Err() == nil {
 			q.errorLog.Do(func() { slog.Warn("the change feed failed; retrying", "error", err) })

@@ -162,17 +162,21 @@ var zeros [chunkref.MaxSize]byte
 func (s *Service) ReadRange(ctx context.Context, extents model.Extents, start, end uint64) ([][]byte, error) {
 	pieces := splitRange(extents, start, end)
 	segments := make([][]byte, len(pieces))
-	var group errgroup.Group
-	group.SetLimit(extentReadConcurrency)
-	for _, indexes := range groupPieces(pieces) {
-		group.Go(func() error { return s.readGroup(ctx, pieces, indexes, segments) })
-	}
 	for index := range pieces {
 		if len(pieces[index].Data) > 0 {
 			segments[index] = pieces[index].Data
 		}
 	}
-	return segments, group.Wait()
+	groups := groupPieces(pieces)
+	if len(groups) == 1 {
+		return segments, s.readGroup(ctx, pieces, groups[0], segments)
+	}
+	var readers errgroup.Group
+	readers.SetLimit(extentReadConcurrency)
+	for _, indexes := range groups {
+		readers.Go(func() error { return s.readGroup(ctx, pieces, indexes, segments) })
+	}
+	return segments, readers.Wait()
 }
 
 // splitRange covers [start, end) without gaps, with extents of at most chunkref.MaxSize bytes.

@@ -21,7 +21,7 @@ func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupReque
 	isChecked := false
 	if err == nil && request.IsWriter && entry.Snapshot.Stat.Kind == model.KindFile {
 		if request.NeedsBytes {
-			go c.inlineContent(ctx, new(entry.Snapshot)) // fills the cache during the check
+			c.prefetchContent(ctx, &entry.Snapshot) // fills the cache during the check
 		}
 		checkCtx, cancel := context.WithTimeout(ctx, writerCheckTimeout)
 		defer cancel()

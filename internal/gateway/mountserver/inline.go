@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
 // inlineTimeout bounds the delay of a reply whose host may never read the content.
@@ -27,6 +28,7 @@ func (s *Server) inlineContent(ctx context.Context, snapshot *model.Snapshot) {
 	defer cancel()
 	done := make(chan struct{})
 	go func() { // A download that other readers share outlasts ctx.
+		workqueue.GrowStack()
 		defer close(done)
 		// The reply does not wait for the disk. That read continues as a prefetch for the host's own.
 		s.inlineExtents(ctx, extents, cancel)
@@ -36,6 +38,18 @@ func (s *Server) inlineContent(ctx context.Context, snapshot *model.Snapshot) {
 		snapshot.Extents = extents
 	case <-ctx.Done():
 	}
+}
+
+// prefetchContent starts the download that a later inlineContent would wait for.
+func (s *Server) prefetchContent(ctx context.Context, snapshot *model.Snapshot) {
+	if snapshot.Stat.Size > model.MaxInlineBytes || !slices.ContainsFunc(snapshot.Extents, s.needsTransfer) {
+		return
+	}
+	extents := slices.Clone(snapshot.Extents)
+	go func() {
+		workqueue.GrowStack()
+		s.inlineExtents(ctx, extents, func() {})
+	}()
 }
 
 func (s *Server) needsTransfer(extent model.Extent) bool {

@@ -99,6 +99,7 @@ func (b *Batcher[Item, Result]) openBatch(interval time.Duration) *batch[Item, R
 		open.dueTime, delay = time.Now().Add(delay), remaining
 	}
 	open.timer = time.AfterFunc(delay, func() {
+		GrowStack()
 		b.mutex.Lock()
 		if b.open == open {
 			b.open = nil

@@ -9,6 +9,7 @@ type undoRecord struct {
 }
 
 func (t *transaction) writeKey(key, value []byte) {
+	t.stageCopiedWrites()
 	hash := t.hashKey(key)
 	undo := t.stageWrite(hash, key, value, presenceLikely)
 	if undo.isNew && value != nil {

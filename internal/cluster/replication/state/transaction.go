@@ -11,11 +11,15 @@ import (
 type transaction struct {
 	*Partition
 	// staged has the writes of the update, which no read sees yet. It is nil for reads, as are the other fields.
-	staged  *overlay
+	staged *overlay
+	// copied has the writes of ApplyWrites. Invariant: it is empty, or staged is.
+	copied  []copiedWrite
 	undoLog []undoRecord
 	values  arena
 	// valueBuffer has the capacity maxArenaValueBytes.
 	valueBuffer []byte
+	// warmedSum keeps the compiler from dropping the loads of warmSlots.
+	warmedSum uint64
 }
 
 // maxReusedWriteCount bounds the memory that the staged overlay keeps after a large update.
@@ -27,14 +31,19 @@ func newUpdater(p *Partition) transaction {
 
 // stageWrite takes ownership of a value above maxArenaValueBytes, and copies any other.
 func (t *transaction) stageWrite(hash uint64, key, value []byte, below presence) undoRecord {
+	return t.staged.set(hash, key, t.ownValue(value), below)
+}
+
+func (t *transaction) ownValue(value []byte) []byte {
 	if len(value) > 0 && len(value) <= maxArenaValueBytes {
-		value = t.values.copyBytes(value)
+		return t.values.copyBytes(value)
 	}
-	return t.staged.set(hash, key, value, below)
+	return value
 }
 
 // publishWrites copies the staged writes to the active overlay. The caller holds both mutexes.
 func (t *transaction) publishWrites() {
+	t.publishCopiedWrites()
 	for _, write := range t.staged.writes {
 		if !write.isVoid() {
 			t.active.set(write.hash, write.key, write.value, write.below).write.isCopied = write.isCopied
@@ -43,6 +52,7 @@ func (t *transaction) publishWrites() {
 }
 
 func (t *transaction) resetStaged() {
+	t.resetCopiedWrites()
 	if len(t.staged.writes) > maxReusedWriteCount {
 		t.staged = newOverlay(0)
 	} else {
@@ -51,6 +61,7 @@ func (t *transaction) resetStaged() {
 }
 
 func (t *transaction) Get(key []byte) []byte {
+	t.stageCopiedWrites()
 	hash := t.hashKey(key)
 	write := t.staged.findWrite(hash, key)
 	if write != nil {
@@ -81,6 +92,7 @@ func (t *transaction) Scan(start, end []byte, visit visitor) {
 	if end != nil && bytes.Compare(start, end) >= 0 {
 		return
 	}
+	t.stageCopiedWrites()
 	scanStored := func(visit visitor) bool { return t.scanStored(start, end, visit) }
 	scanFlushing := func(visit visitor) bool { return t.flushing.scanRange(start, end, visit, scanStored) }
 	scanActive := func(visit visitor) bool { return t.active.scanRange(start, end, visit, scanFlushing) }

@@ -87,7 +87,7 @@ func AppendWrites(encoded []byte, txn kv.Txn, entry []byte) []byte {
 }
 
 // ApplyWrites repeats the update that AppendWrites has encoded for entry, on a partition whose content equals
-// that of the other one before it. It retains neither encoded nor entry.
+// that of the other one before it. encoded must not change until the update has returned.
 func ApplyWrites(txn kv.Txn, encoded, entry []byte) {
 	readUint32 := func(offset int) uint32 { return binary.LittleEndian.Uint32(encoded[offset:]) }
 	for t := txn.(*transaction); len(encoded) > 0; {
@@ -103,6 +103,6 @@ func ApplyWrites(txn kv.Txn, encoded, entry []byte) {
 		} else if len(literal) > 0 {
 			value = literal
 		}
-		t.stageWrite(t.hashKey(key), key, value, flags&^flagHasSpan).write.isCopied = true
+		t.addCopiedWrite(key, value, flags&^flagHasSpan)
 	}
 }

@@ -55,3 +55,36 @@ func TestFollowerThatCopiesSomeWriteSetsAgreesWithModel(t *testing.T) {
 		})
 	})
 }
+
+func TestCommandSeesTheCopiedWritesOfItsBatch(t *testing.T) {
+	store, _ := openStore(t, vfs.NewMem())
+	defer store.Close()
+	leader, follower := store.OpenPartition(1, Metadata{}), store.OpenPartition(2, Metadata{})
+	defer leader.Close()
+	defer follower.Close()
+	runCommand := func(txn kv.Txn, index int) {
+		kv.Increment(txn, []byte{0})
+		deletedCount := kv.DeletePrefix(txn, []byte{1}, 2)
+		kv.SetUint64(txn, []byte{1, byte(index)}, uint64(deletedCount))
+	}
+	const commandCount = 4
+	for receivedMask := range 1 << commandCount {
+		var writeSets [commandCount][]byte
+		leader.UpdateEach(commandCount, func(index int, txn kv.Txn, _ *Metadata) {
+			runCommand(txn, index)
+			writeSets[index] = AppendWrites(nil, txn, nil)
+		}, func() {})
+		follower.UpdateEach(commandCount, func(index int, txn kv.Txn, _ *Metadata) {
+			if receivedMask&(1<<index) != 0 {
+				ApplyWrites(txn, writeSets[index], nil)
+			} else {
+				runCommand(txn, index)
+			}
+		}, func() {})
+		leader.Read(func(expected kv.Reader) {
+			follower.Read(func(actual kv.Reader) {
+				require.Equal(t, listPairs(expected, nil, nil, 0), listPairs(actual, nil, nil, 0), receivedMask)
+			})
+		})
+	}
+}

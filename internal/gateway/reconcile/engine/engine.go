@@ -19,6 +19,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
 // Store is the bucket. Its methods and errors are those of bucket.Client and content.Service.
@@ -235,6 +236,9 @@ func (e *Engine) limitConcurrency(limit int) int {
 
 // runConcurrently calls run for each index below count, up to limit at a time, and returns the first error.
 func (e *Engine) runConcurrently(ctx context.Context, count, limit int, run func(context.Context, int) error) error {
+	if count == 1 {
+		return run(ctx, 0)
+	}
 	var startedCount atomic.Int64
 	return runGroup(ctx, func(ctx context.Context, group *errgroup.Group) error {
 		work := func() error {
@@ -246,7 +250,10 @@ func (e *Engine) runConcurrently(ctx context.Context, count, limit int, run func
 			return nil
 		}
 		for range e.limitConcurrency(min(count, limit)) - 1 {
-			group.Go(work)
+			group.Go(func() error {
+				workqueue.GrowStack()
+				return work()
+			})
 		}
 		return work()
 	})

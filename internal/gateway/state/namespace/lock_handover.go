@@ -3,10 +3,15 @@ package namespace
 import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 )
 
 func planHandover(view *statemachine.View, command *LockCommand) (*Handover, error) {
 	request := &command.Request
+	record := locks.LoadRecord(view, request.File.Inode)
+	if record == nil || len(record.Waiters) == 0 && record.Backlog.WaiterCount == 0 {
+		return &Handover{}, nil
+	}
 	// The owner can hold the lock again by the time that a duplicate of its unlock arrives.
 	if stored := getResult(view, request.ID); stored != nil && stored.Sequence >= request.ID.Sequence || CheckLease(view, request.ID.Epoch, command.Origin.Host) != nil {
 		return &Handover{}, nil
