@@ -7,7 +7,6 @@ import (
 	"errors"
 	"maps"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +45,8 @@ type Conn struct {
 	// isMostlyIdle stops probeTimer after the last reply, because its expiry would have to wake the process.
 	isMostlyIdle bool
 
+	// isClosed is set just before done is closed.
+	isClosed    atomic.Bool
 	silentTicks atomic.Int32
 	// polled is nil unless a poller reads the connection.
 	polled    atomic.Pointer[polledConn]
@@ -56,9 +57,14 @@ type Conn struct {
 	mutex      sync.Mutex
 	closeError error
 	lastCallID uint32
-	calls      map[uint32]*pendingCall
-	probeTimer *time.Timer // nil while idle
-	served     map[uint32]*servedRequest
+	calls      callTable[pendingCall]
+	// probeTimer is nil before the first call. It is set while isProbing, or its function is about to set it.
+	probeTimer *time.Timer
+	isProbing  bool
+	// probeStartTime is when isProbing was last set, on clock.Now. isBusy means that it was set shortly before too.
+	probeStartTime time.Duration
+	isBusy         bool
+	served         callTable[servedRequest]
 }
 
 type callResult struct {
@@ -111,14 +117,7 @@ func (c *Conn) RemoteAddress() string {
 func (c *Conn) Done() <-chan struct{} { return c.done }
 
 // IsClosed reports whether Done is closed.
-func (c *Conn) IsClosed() bool {
-	select {
-	case <-c.done:
-		return true
-	default:
-		return false
-	}
-}
+func (c *Conn) IsClosed() bool { return c.isClosed.Load() }
 
 // IsResponsive is false from when the peer has ignored pings for about a second until it sends
 // anything. Calls fail at once in that state.
@@ -147,9 +146,10 @@ func (c *Conn) closeWithCause(cause error) {
 		return
 	}
 	c.closeError = status.Errorf(status.Unavailable, "the connection to %s (%s) is closed: %v", c.identity.Name, c.RemoteAddress(), cause)
+	c.isClosed.Store(true)
 	close(c.done)
 	c.failCallsLocked(c.closeError)
-	for _, request := range c.served {
+	for _, request := range c.served.iterateCalls() {
 		request.cancel()
 	}
 	if c.socket != nil {
@@ -158,10 +158,10 @@ func (c *Conn) closeWithCause(cause error) {
 }
 
 func (c *Conn) failCallsLocked(err error) {
-	for _, call := range c.calls {
+	for _, call := range c.calls.iterateCalls() {
 		call.complete(callResult{err: err})
 	}
-	clear(c.calls)
+	c.calls = callTable[pendingCall]{}
 }
 
 func (c *Conn) callLocal(ctx context.Context, id MethodID, request wire.Message) (wire.Message, error) {
@@ -214,23 +214,42 @@ func (c *Conn) registerCall(call *pendingCall) (uint32, error) {
 		return 0, c.newUnresponsiveError()
 	}
 	c.lastCallID++
-	for c.calls[c.lastCallID] != nil {
+	for c.calls.findCall(c.lastCallID) != nil {
 		c.lastCallID++
 	}
-	c.calls[c.lastCallID] = call
-	if c.probeTimer == nil {
-		c.probeTimer = time.AfterFunc(c.getProbeDelay(), c.probePeer)
+	c.calls.addCall(c.lastCallID, call)
+	if !c.isProbing {
+		c.startProbes()
 	}
 	return c.lastCallID, nil
 }
 
+// startProbes requires c.mutex.
+func (c *Conn) startProbes() {
+	now := clock.Now()
+	c.isProbing, c.isBusy, c.probeStartTime = true, now-c.probeStartTime < c.probeInterval, now
+	if c.probeTimer == nil {
+		c.probeTimer = time.AfterFunc(c.getProbeDelay(now), c.probePeer)
+	} else {
+		c.probeTimer.Reset(c.getProbeDelay(now))
+	}
+}
+
+// stopProbes requires c.mutex. A timer that is only stopped can still wake the process, unless the next call
+// resets it before, as on a busy connection.
+func (c *Conn) stopProbes() {
+	if c.isBusy {
+		c.isProbing = !c.probeTimer.Stop()
+	} else {
+		c.isProbing = !clock.RemoveTimer(c.probeTimer)
+	}
+}
+
 func (c *Conn) completeCall(callID uint32, result callResult) {
 	c.mutex.Lock()
-	call := c.calls[callID]
-	delete(c.calls, callID)
-	if c.isMostlyIdle && len(c.calls) == 0 && result.payload != nil && c.silentTicks.Load() == 0 &&
-		c.probeTimer != nil && clock.RemoveTimer(c.probeTimer) {
-		c.probeTimer = nil
+	call := c.calls.removeCall(callID)
+	if c.isMostlyIdle && c.isProbing && c.calls.callCount == 0 && result.payload != nil && c.silentTicks.Load() == 0 {
+		c.stopProbes()
 	}
 	c.mutex.Unlock()
 	if call != nil {
@@ -245,12 +264,12 @@ func (c *Conn) newUnresponsiveError() error {
 // probePeer runs every probeInterval while calls are outstanding or a ping is unanswered.
 func (c *Conn) probePeer() {
 	c.mutex.Lock()
-	if c.closeError != nil || (len(c.calls) == 0 && c.silentTicks.Load() == 0) {
-		c.probeTimer = nil
+	if c.closeError != nil || (c.calls.callCount == 0 && c.silentTicks.Load() == 0) {
+		c.isProbing = false
 		c.mutex.Unlock()
 		return
 	}
-	c.probeTimer.Reset(c.getProbeDelay())
+	c.probeTimer.Reset(c.getProbeDelay(clock.Now()))
 	ticks := c.silentTicks.Add(1)
 	c.mutex.Unlock()
 
@@ -270,17 +289,16 @@ func (c *Conn) probePeer() {
 }
 
 // getProbeDelay aligns the probes of all connections, so that they share one wake-up of the process.
-func (c *Conn) getProbeDelay() time.Duration {
-	now := clock.Now()
+func (c *Conn) getProbeDelay(now time.Duration) time.Duration {
 	return now.Round(c.probeInterval) + c.probeInterval - now
 }
 
 func (c *Conn) abandonCalls() {
 	c.mutex.Lock()
-	abandoned := slices.Collect(maps.Keys(c.calls))
+	abandoned := maps.Collect(c.calls.iterateCalls())
 	c.failCallsLocked(c.newUnresponsiveError())
 	c.mutex.Unlock()
-	for _, callID := range abandoned {
+	for callID := range abandoned {
 		c.sendControl(kindCancel, callID)
 	}
 }

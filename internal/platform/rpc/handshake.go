@@ -108,14 +108,12 @@ func performHandshake(tcpConn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tl
 	}
 	conn := &Conn{
 		mux:           mux,
-		socket:        &socket{TCPConn: tcpConn, raw: raw},
+		socket:        newSocket(tcpConn, raw),
 		done:          make(chan struct{}),
 		suspected:     make(chan struct{}, 1),
 		account:       &account{},
 		probeInterval: probeInterval,
 		sendLimit:     MaxMessageBytes,
-		calls:         map[uint32]*pendingCall{},
-		served:        map[uint32]*servedRequest{},
 	}
 	conn.writer.conn = conn
 	conn.tls = wrap(conn.socket, config)

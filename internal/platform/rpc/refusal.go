@@ -26,7 +26,7 @@ func (s *Server) AbortCalls(roles pki.Role, cause error) {
 	defer s.mutex.Unlock()
 	for conn := range s.conns {
 		conn.mutex.Lock()
-		hasCalls := len(conn.served) > 0
+		hasCalls := conn.served.callCount > 0
 		conn.mutex.Unlock()
 		if hasCalls && conn.identity.Role&roles != 0 {
 			conn.closeWithCause(cause)

@@ -48,7 +48,7 @@ var handlers = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkers, func(reque
 // admitRequest returns the request to serve, or nil after refusing the call of a peer that is over its limits.
 func (c *Conn) admitRequest(header frameHeader, payload []byte) (*servedRequest, error) {
 	c.mutex.Lock()
-	if c.closeError != nil || c.served[header.callID] != nil {
+	if c.closeError != nil || c.served.findCall(header.callID) != nil {
 		c.mutex.Unlock()
 		return nil, fmt.Errorf("call id %d is in use", header.callID)
 	}
@@ -63,7 +63,7 @@ func (c *Conn) admitRequest(header frameHeader, payload []byte) (*servedRequest,
 	}
 	request := &servedRequest{conn: c, header: header, payload: payload}
 	request.Context, request.cancel = context.WithCancel(context.Background())
-	c.served[header.callID] = request
+	c.served.addCall(header.callID, request)
 	c.mutex.Unlock()
 	return request, nil
 }
@@ -91,7 +91,7 @@ func (c *Conn) serveRequest(request *servedRequest) {
 	isAwaited := c.writer.waitForSpace(request, nil) == nil && request.Err() == nil
 
 	c.mutex.Lock()
-	delete(c.served, callID)
+	c.served.removeCall(callID)
 	c.mutex.Unlock()
 	c.account.release(request.header.length)
 	request.cancel()
@@ -115,7 +115,7 @@ func (c *Conn) runHandler(ctx context.Context, handler *handler, payload []byte)
 
 func (c *Conn) cancelRequest(callID uint32) {
 	c.mutex.Lock()
-	request := c.served[callID]
+	request := c.served.findCall(callID)
 	c.mutex.Unlock()
 	if request != nil {
 		request.cancel()

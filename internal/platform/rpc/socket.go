@@ -33,6 +33,20 @@ type socket struct {
 
 	outputMutex sync.Mutex // TLS also writes from the read loop, for alerts and key updates
 	output      *buffer
+
+	// writeUnsent is a field so that writeAvailable allocates no closure. That call owns unsent.
+	writeUnsent func(descriptor uintptr) (isFinished bool)
+	unsent      []byte
+}
+
+func newSocket(tcpConn *net.TCPConn, raw syscall.RawConn) *socket {
+	s := &socket{TCPConn: tcpConn, raw: raw}
+	s.writeUnsent = func(descriptor uintptr) bool {
+		count, _ := transferNonblocking(syscall.SYS_WRITE, descriptor, s.unsent)
+		s.unsent = s.unsent[count:]
+		return true
+	}
+	return s
 }
 
 // Read implements net.Conn. crypto/tls resumes after a temporary error such as EAGAIN.
@@ -119,13 +133,11 @@ func (s *socket) Close() error {
 }
 
 // writeAvailable writes as much of data as the kernel accepts at once, and returns the rest. An
-// error leaves all of data, for writeAll to report.
+// error leaves all of data, for writeAll to report. One goroutine at a time may call it.
 func (s *socket) writeAvailable(data []byte) []byte {
-	_ = s.raw.Write(func(descriptor uintptr) bool {
-		count, _ := transferNonblocking(syscall.SYS_WRITE, descriptor, data)
-		data = data[count:]
-		return true
-	})
+	s.unsent = data
+	_ = s.raw.Write(s.writeUnsent)
+	data, s.unsent = s.unsent, nil
 	return data
 }
 

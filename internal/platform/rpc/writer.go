@@ -62,8 +62,14 @@ func (w *frameWriter) waitForSpace(ctx context.Context, abort <-chan struct{}) e
 
 // enqueue takes ownership of frame. It never blocks.
 func (w *frameWriter) enqueue(frame *buffer) {
-	w.queuedBytes.Add(int64(len(frame.data)))
 	w.mutex.Lock()
+	if !w.isFlushing && 2*len(frame.data)+tlsOverheadBytes <= min(cap(frame.data), socketBatchBytes) {
+		w.isFlushing = true
+		w.mutex.Unlock()
+		w.flushSingleFrame(frame)
+		return
+	}
+	w.queuedBytes.Add(int64(len(frame.data)))
 	if last := len(w.queue) - 1; last >= 0 && len(w.queue[last].data)+len(frame.data) <= 1<<minBufferBits {
 		w.queue[last].data = append(w.queue[last].data, frame.data...) // shares a TLS record
 		frame.release()
@@ -76,6 +82,24 @@ func (w *frameWriter) enqueue(frame *buffer) {
 	if !wasFlushing {
 		w.flushInline()
 	}
+}
+
+// flushSingleFrame is flushInline for a frame that has found the queue empty, and has room for its own TLS records.
+func (w *frameWriter) flushSingleFrame(frame *buffer) {
+	plaintext := frame.data
+	w.conn.socket.setOutput(frame)
+	_, err := w.conn.tls.Write(plaintext)
+	w.conn.socket.setOutput(nil)
+	if err != nil {
+		w.conn.closeWithCause(err)
+	}
+	remainder := w.conn.socket.writeAvailable(frame.data[len(plaintext):])
+	if len(remainder) > 0 {
+		go w.flushBlocking(frame, remainder)
+		return
+	}
+	frame.release()
+	w.flushInline()
 }
 
 func (w *frameWriter) flushInline() {
