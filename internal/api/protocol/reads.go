@@ -56,6 +56,8 @@ type LookupRequest struct {
 	Content bool
 	// Renewals is that of a dirlease.RenewalRequest.
 	Renewals []dirlease.Renewal
+	// SkipsContent means that no open follows, so a regular file needs no extents at all.
+	SkipsContent bool
 }
 
 // LookupReply is the answer to a LookupRequest.

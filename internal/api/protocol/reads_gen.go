@@ -815,8 +815,8 @@ func (z *LookupReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Location")
@@ -837,6 +837,7 @@ func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.SkipsContent)
 	return
 }
 
@@ -902,6 +903,14 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SkipsContent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkipsContent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -920,6 +929,7 @@ func (z *LookupRequest) Msgsize() (s int) {
 	for za0001 := range z.Renewals {
 		s += z.Renewals[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

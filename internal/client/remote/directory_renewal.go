@@ -31,6 +31,13 @@ func (c *Client) GetLeasedDirectory(location model.Location) (model.Stat, time.D
 	return stat, remaining
 }
 
+// UseLeasedDirectory is GetLeasedDirectory for a name that a program has looked up. It never waits.
+func (c *Client) UseLeasedDirectory(location model.Location) (model.Stat, time.Duration) {
+	stat, remaining, _ := c.directories.Lookup(location)
+	c.recordDirectoryUse()
+	return stat, remaining
+}
+
 // FindLeasedDirectory answers a lookup of location from the cache. It renews an expired lease first.
 func (c *Client) FindLeasedDirectory(location model.Location) (model.Stat, bool) {
 	if c.config.Strict { // only a lookup checks the bucket

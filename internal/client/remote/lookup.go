@@ -18,6 +18,8 @@ import (
 type LookupOptions struct {
 	// NeedsContent asks for the extents of a file. Without it they are returned only if they are few and small.
 	NeedsContent bool
+	// SkipsContent means that no open follows, so a regular file needs no extents at all.
+	SkipsContent bool
 	// Open, if not nil, describes the open that will follow, whose request the lookup then spares.
 	Open *OpenIntent
 }
@@ -58,7 +60,7 @@ func (c *Client) LookupName(ctx context.Context, location model.Location, option
 		return Entry{}, ErrNotFound
 	}
 	c.imports.recordImport(location, reply.Snapshot.Stat.ImportIndex)
-	if reply.HasExtents && reply.Snapshot.Stat.Kind != model.KindDirectory {
+	if reply.HasExtents && reply.Snapshot.Stat.Kind == model.KindSymlink {
 		c.recent.addSnapshot(&reply.Snapshot)
 	}
 	return Entry{Snapshot: &reply.Snapshot, HasExtents: reply.HasExtents, IsChecked: isChecked}, nil
@@ -82,7 +84,10 @@ func (c *Client) fetchEntry(
 			return nil, false, err
 		}
 	}
-	request := &protocol.LookupRequest{Location: location, CheckBucket: c.config.Strict, Content: options.NeedsContent}
+	request := &protocol.LookupRequest{
+		Location: location, CheckBucket: c.config.Strict,
+		Content: options.NeedsContent, SkipsContent: options.SkipsContent,
+	}
 	reply, err = c.sendLookup(ctx, request, c.prefetchPage(location))
 	return reply, false, err
 }
@@ -231,8 +236,8 @@ const (
 	recentSnapshotLifetime = time.Second
 )
 
-// recentSnapshots carries the reply of a lookup to the open that follows it. It is direct-mapped:
-// a collision costs that open one request.
+// recentSnapshots carries the lookup of a symlink to the read of its target. It is direct-mapped:
+// a collision costs that read one request.
 type recentSnapshots [recentSnapshotCount]atomic.Pointer[recentSnapshot]
 
 type recentSnapshot struct {

@@ -25,8 +25,9 @@ func DiscountDrift(duration time.Duration) time.Duration { return duration - dur
 
 // shardClocks holds the latest reading of each shard leader's clock.
 type shardClocks struct {
-	mutex    sync.Mutex
-	readings map[statemachine.ShardID]clockReading
+	mutex sync.Mutex
+	// readings is indexed by shard.
+	readings []clockReading
 }
 
 type clockReading struct {
@@ -39,10 +40,18 @@ func (s *shardClocks) recordReading(reading model.ShardTime) {
 	now := clock.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.readings == nil {
-		s.readings = map[statemachine.ShardID]clockReading{}
+	*s.getReading(reading.Shard) = clockReading{reading, now}
+}
+
+// getReading requires s.mutex.
+func (s *shardClocks) getReading(shard statemachine.ShardID) *clockReading {
+	if shard > membership.MaxShardCount { // A call to that shard fails.
+		return &clockReading{}
 	}
-	s.readings[reading.Shard] = clockReading{reading, now}
+	if missingCount := int(shard) + 1 - len(s.readings); missingCount > 0 {
+		s.readings = append(s.readings, make([]clockReading, missingCount)...)
+	}
+	return &s.readings[shard]
 }
 
 // convertTime returns, for each shard, a time that its clock reaches no later than clock.Now reaches
@@ -52,7 +61,7 @@ func (s *shardClocks) convertTime(local time.Duration, shards []statemachine.Sha
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, shard := range shards {
-		reading := s.readings[shard]
+		reading := s.getReading(shard)
 		uptime := reading.Uptime + int64(DiscountDrift(local-reading.receiveTime))
 		times[index] = model.ShardTime{Shard: shard, Term: reading.Term, Uptime: uptime}
 	}

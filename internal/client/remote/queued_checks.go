@@ -3,7 +3,6 @@ package remote
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -32,19 +31,41 @@ const (
 type queuedChecks struct {
 	mutex sync.Mutex
 	// collecting has the batch of each gateway that has answered in this interval, and waiting the earlier ones.
-	collecting   map[membership.NodeID]*checkBatch
-	waiting      []*checkBatch
-	isSupervised bool
+	collecting, waiting []*checkBatch
+	isSupervised        bool
+}
+
+// findBatch returns the element of q.collecting for node, or nil.
+func (q *queuedChecks) findBatch(node membership.NodeID) *checkBatch {
+	for _, batch := range q.collecting {
+		if batch.node == node {
+			return batch
+		}
+	}
+	return nil
 }
 
 // checkBatch is the names that one gateway has answered in one interval. Its times are on clock.Now.
 type checkBatch struct {
 	node membership.NodeID
 	// conn is nil if there was none.
-	conn      *rpc.Conn
-	locations map[model.Location]struct{}
+	conn *rpc.Conn
+	// locations can have repetitions, because a set would cost each lookup several cache misses.
+	locations []model.Location
 	// lastTime is that of the last answer.
 	lastTime time.Duration
+}
+
+// compactLocations leaves the first maxCheckBatchLength distinct locations.
+func (b *checkBatch) compactLocations() {
+	kept := map[model.Location]struct{}{}
+	b.locations = slices.DeleteFunc(b.locations, func(location model.Location) bool {
+		keptCount := len(kept)
+		if keptCount < maxCheckBatchLength {
+			kept[location] = struct{}{}
+		}
+		return len(kept) == keptCount
+	})
 }
 
 // recordQueuedCheck follows the answer to a lookup of location, or to a listing if that has no name.
@@ -55,17 +76,14 @@ func (c *Client) recordQueuedCheck(location model.Location) {
 	q, node := &c.queuedChecks, c.router.GetLeader(location.Directory.Home())
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.collecting == nil {
-		q.collecting = map[membership.NodeID]*checkBatch{}
-	}
-	batch := q.collecting[node]
+	batch := q.findBatch(node)
 	if batch == nil {
-		batch = &checkBatch{node: node, conn: c.router.FindConn(node), locations: map[model.Location]struct{}{}}
-		q.collecting[node] = batch
+		batch = &checkBatch{node: node, conn: c.router.FindConn(node)}
+		q.collecting = append(q.collecting, batch)
 	}
-	batch.lastTime = clock.Now()
-	if len(batch.locations) < maxCheckBatchLength {
-		batch.locations[location] = struct{}{}
+	batch.lastTime, batch.locations = clock.Now(), append(batch.locations, location)
+	if len(batch.locations) == 2*maxCheckBatchLength {
+		batch.compactLocations()
 	}
 	if !q.isSupervised {
 		q.isSupervised = true
@@ -78,9 +96,9 @@ func (c *Client) superviseChecks() (continues bool) {
 	q, now := &c.queuedChecks, clock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.waiting = slices.AppendSeq(q.waiting, maps.Values(q.collecting))
+	q.waiting = append(q.waiting, q.collecting...)
 	q.waiting = slices.DeleteFunc(q.waiting, func(batch *checkBatch) (isFinished bool) {
-		completionTime, latest := batch.lastTime+checkCompletionDelay, q.collecting[batch.node]
+		completionTime, latest := batch.lastTime+checkCompletionDelay, q.findBatch(batch.node)
 		switch {
 		case batch.conn == nil || batch.conn.IsClosed():
 		case now < completionTime:
@@ -91,7 +109,7 @@ func (c *Client) superviseChecks() (continues bool) {
 		go c.confirmChecks(batch) // ends at the latest when c closes
 		return true
 	})
-	clear(q.collecting)
+	q.collecting = nil
 	q.isSupervised = len(q.waiting) > 0
 	return q.isSupervised
 }
@@ -106,11 +124,10 @@ func (c *Client) confirmChecks(batch *checkBatch) {
 			return
 		}
 	}
+	batch.compactLocations()
 	// The gateway authorizes each run of one directory once.
-	locations := slices.SortedFunc(maps.Keys(batch.locations), func(a, b model.Location) int {
-		return cmp.Compare(a.Directory, b.Directory)
-	})
-	for chunk := range slices.Chunk(locations, protocol.MaxUsedNameCount) {
+	slices.SortFunc(batch.locations, func(a, b model.Location) int { return cmp.Compare(a.Directory, b.Directory) })
+	for chunk := range slices.Chunk(batch.locations, protocol.MaxUsedNameCount) {
 		c.sendUsedNames(c.ctx, &protocol.UsedNames{Locations: chunk, IsOverdue: true})
 	}
 }

@@ -57,6 +57,9 @@ func (c *call) describeName(ctx context.Context, request *protocol.LookupRequest
 	if reply.Found {
 		c.term.progress.applyProgress(&result.Reply.Snapshot.Stat)
 		trimReply(&result.Reply, request.Content, false)
+		if request.SkipsContent && !request.Content && result.Reply.Snapshot.Stat.Kind == model.KindFile {
+			result.Reply.Snapshot.Extents, result.Reply.HasExtents = nil, false
+		}
 		if err := c.withholdContent(ctx, &result.Reply, false); err != nil {
 			return nil, err
 		}

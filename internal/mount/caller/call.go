@@ -96,7 +96,7 @@ func (t Thread) parseCall(line []byte) Call {
 
 // callFiles is a direct-mapped cache of open /proc/TID/syscall files. An entry is 0, or a thread id
 // above a descriptor. A reader takes the entry out while it uses the descriptor.
-var callFiles [127]atomic.Uint64
+var callFiles [509]atomic.Uint64
 
 // peekCallLine leaves line unchanged if t has ended or may not be traced.
 func (t Thread) peekCallLine(line []byte) {

@@ -37,7 +37,7 @@ func (d *Device) handleRequest(request, reply *buffer) int {
 
 func isFrequent(opcode uint32) bool {
 	switch opcode {
-	case opcodeLookup, opcodeGetAttr, opcodeOpen, opcodeFlush, opcodeFsync, opcodeRelease:
+	case opcodeLookup, opcodeGetAttr, opcodeOpen, opcodeRead, opcodeWrite, opcodeFlush, opcodeFsync, opcodeRelease:
 		return true
 	}
 	return false
@@ -63,6 +63,13 @@ func (d *Device) handleFrequent(request, reply *buffer) (payloadBytes int, code 
 	case opcodeOpen:
 		out, byteCount := clearPayload[fuse.OpenOut](reply)
 		return byteCount, d.fileSystem.Open(nil, viewRequest[fuse.OpenIn](request), out)
+	case opcodeRead:
+		return d.handleRead(viewRequest[fuse.ReadIn](request), reply.bytes[outHeaderBytes:])
+	case opcodeWrite:
+		out, byteCount := clearPayload[fuse.WriteOut](reply)
+		data := request.bytes[unsafe.Sizeof(fuse.WriteIn{}):]
+		out.Size, code = d.fileSystem.Write(nil, viewRequest[fuse.WriteIn](request), data)
+		return byteCount, code
 	case opcodeFlush:
 		return 0, d.fileSystem.Flush(nil, viewRequest[fuse.FlushIn](request))
 	case opcodeFsync:
@@ -70,6 +77,19 @@ func (d *Device) handleFrequent(request, reply *buffer) (payloadBytes int, code 
 	}
 	d.fileSystem.Release(nil, viewRequest[fuse.ReleaseIn](request))
 	return 0, fuse.OK
+}
+
+func (d *Device) handleRead(input *fuse.ReadIn, payload []byte) (byteCount int, code fuse.Status) {
+	payload = payload[:input.Size]
+	result, code := d.fileSystem.Read(nil, input, payload)
+	if !code.Ok() {
+		return 0, code
+	}
+	content, code := result.Bytes(payload)
+	if unsafe.SliceData(content) == unsafe.SliceData(payload) {
+		return len(content), code
+	}
+	return copy(payload, content), code
 }
 
 func getLookupName(lookup *buffer) string {

@@ -65,6 +65,9 @@ type Device struct {
 	server        *fuse.ProtocolServer
 	fileSystem    fuse.RawFileSystem
 	logsRequests  bool
+	// cachedLookup can be nil. The loop owns cachedReply.
+	cachedLookup CachedLookup
+	cachedReply  *buffer
 	// capabilities is what the kernel offered. It is set before any other request is served.
 	capabilities       uint64
 	emulatesOldKernel  bool
@@ -165,6 +168,9 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 // dispatchRequest starts the request in the first byteCount bytes of input, and returns the buffer
 // for the next one.
 func (d *Device) dispatchRequest(input *buffer, byteCount int) *buffer {
+	if viewRequest[fuse.InHeader](input).Opcode == opcodeLookup && d.answerCachedLookup(input, byteCount) {
+		return input
+	}
 	request := input
 	if byteCount > mediumBufferBytes/2 {
 		request.bytes, input = input.bytes[:byteCount], takeBuffer(largeBufferBytes)

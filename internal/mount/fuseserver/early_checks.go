@@ -27,11 +27,12 @@ type earlyCheck struct {
 
 // prepareEarlyCheck returns the id of the check that an earlier lookup has started for the name of request, or 0.
 // check is that of its thread.
-func (s *server) prepareEarlyCheck(request lookup, check earlyCheck, expectsFile bool) (id uint64) {
+func (s *server) prepareEarlyCheck(request *lookup, check earlyCheck, expectsFile bool) (id uint64) {
 	isDistant := s.remote.IsDistant(request.location.Directory)
 	if !isDistant && check.id == 0 {
 		return 0
 	}
+	request = new(*request) // The lookup itself reads the call only after it has found a file.
 	if !expectsFile {
 		if _, remaining := s.remote.GetLeasedDirectory(request.location); remaining > 0 {
 			return 0
@@ -46,7 +47,7 @@ func (s *server) prepareEarlyCheck(request lookup, check earlyCheck, expectsFile
 	case isSameCall && request.call.IsRename() && check.location.Directory != 0 && check.location != request.location:
 		// This name belongs to the target.
 	case isDistant:
-		check = s.startEarlyCheck(&request, expectsFile)
+		check = s.startEarlyCheck(request, expectsFile)
 	default:
 		check = earlyCheck{}
 	}

@@ -59,7 +59,10 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 	options, isAnswered := s.prepareLookup(&request)
 	code := fuse.OK
 	if !isAnswered {
-		code = s.protectMounts(&request, s.convertQueryError(header, s.fetchEntry(header, &request, options)))
+		code = s.convertQueryError(header, s.fetchEntry(header, &request, options))
+	}
+	if code == fuse.EIO {
+		code = s.protectMounts(&request)
 	}
 	switch {
 	case code == fuse.ENOENT && len(name) > keymap.MaxNameBytes:
@@ -75,6 +78,29 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 	}
 	s.replyFile(&request, out)
 	return fuse.OK
+}
+
+// answerLeasedLookup is a fusedev.CachedLookup for the most frequent request: the kernel's entry of a directory has
+// expired, and nothing about it has changed.
+func (s *server) answerLeasedLookup(header *fuse.InHeader, name string, out *fuse.EntryOut) (isAnswered bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	known := s.entries[s.makeLocation(header.NodeId, name)]
+	if known == nil || !known.isDirectory() || known.isDetached || !s.cachesEntries() || s.mayHaveQueuedCalls() {
+		return false
+	}
+	stat, remaining := s.remote.UseLeasedDirectory(known.location)
+	if remaining <= 0 || stat.Inode != known.stat.Inode || s.getNodeID(stat.Inode) != known.id {
+		return false
+	}
+	found, state := known.getRef(), s.threads.getState(getThread(header))
+	if state.foundDirectory.Inode == found.Inode && state.foundDirectory != found { // See hasFoundOtherName.
+		return false
+	}
+	state.foundDirectory, state.foundFile, state.open = found, 0, nil
+	known.stat = stat
+	s.fillEntry(out, known, getThread(header))
+	return true
 }
 
 // prepareLookup finds the system call of request if its name is probably a file, and returns what that call needs.
@@ -104,7 +130,7 @@ func (s *server) prepareLookup(request *lookup) (options remote.LookupOptions, i
 	if expectsFile {
 		request.readCall()
 	}
-	checkID := s.prepareEarlyCheck(*request, check, expectsFile)
+	checkID := s.prepareEarlyCheck(request, check, expectsFile)
 	if previous != nil && previous.isRepeatable && isRecent &&
 		previous.call == request.call && previous.location == request.location {
 		request.entry = previous.entry
@@ -117,6 +143,7 @@ func (s *server) prepareLookup(request *lookup) (options remote.LookupOptions, i
 			NeedsBytes: flags&(unix.O_WRONLY|unix.O_TRUNC) == 0, Cached: cached, CheckID: checkID,
 		}
 	}
+	options.SkipsContent = request.call.IsKnown() && !request.isOpening
 	options.NeedsContent = request.isRetry // That open cannot be retried if the file loses its name.
 	return options, false
 }

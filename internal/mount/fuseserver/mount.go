@@ -70,6 +70,7 @@ func (m *Mount) ShareClaims(identity caller.Host) (stop func(), err error) {
 func (m *Mount) Serve(ctx context.Context) error {
 	s := m.server
 	s.remote.SetDirectoryObserver(s)
+	s.device.SetCachedLookup(s.answerLeasedLookup)
 	return s.device.Serve(ctx, m.versions, fuse.MountOptions{
 		Name:               "duplexfs",
 		Debug:              s.config.LogsRequests,

@@ -125,14 +125,14 @@ func (s *server) keepMountPoint(covered *node, stat *model.Stat, thread caller.T
 	}
 }
 
-// protectMounts returns the result of request, which has failed with code. The kernel keeps an entry only after ENOMEM
+// protectMounts returns the result of request, which has failed with EIO. The kernel keeps an entry only after ENOMEM
 // and EINTR, and programs repeat the latter for ever.
-func (s *server) protectMounts(request *lookup, code fuse.Status) fuse.Status {
+func (s *server) protectMounts(request *lookup) fuse.Status {
 	s.mutex.Lock()
 	hasEntry := s.entries[request.location] != nil
 	s.mutex.Unlock()
-	if code == fuse.EIO && hasEntry && caller.HasMountAt(0, s.device.GetNumber(), request.location.Name) {
+	if hasEntry && caller.HasMountAt(0, s.device.GetNumber(), request.location.Name) {
 		return fuse.Status(syscall.ENOMEM)
 	}
-	return code
+	return fuse.EIO
 }

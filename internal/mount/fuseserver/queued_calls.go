@@ -21,11 +21,7 @@ const (
 // runQueuedCall runs operate, a request for location under the lock of the directory node parent, unless that has
 // already waited too long.
 func (s *server) runQueuedCall(parent uint64, location model.Location, operate func() error) (err error) {
-	s.mutex.Lock()
-	directory := s.nodes[parent]
-	isQueued := directory != nil && clock.Now() < directory.queuedCallDeadline
-	s.mutex.Unlock()
-	if isQueued {
+	if s.isQueuedCall(parent) {
 		if err = s.remote.AwaitContact(queuedCallTimeout); err == nil {
 			err = s.remote.AwaitShardProbe(location.Directory, queuedCallTimeout)
 		}
@@ -37,9 +33,21 @@ func (s *server) runQueuedCall(parent uint64, location model.Location, operate f
 		s.remote.StartShardProbe(location.Directory)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if directory != nil {
+		if directory := s.nodes[parent]; directory != nil {
 			directory.queuedCallDeadline = clock.Now() + queuedCallWindow
+			s.queuedCallDeadline = directory.queuedCallDeadline
 		}
 	}
 	return err
+}
+
+func (s *server) isQueuedCall(parent uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.mayHaveQueuedCalls() && s.nodes[parent] != nil && clock.Now() < s.nodes[parent].queuedCallDeadline
+}
+
+// mayHaveQueuedCalls reports whether any directory has had a timeout within queuedCallWindow. It requires s.mutex.
+func (s *server) mayHaveQueuedCalls() bool {
+	return s.queuedCallDeadline != 0 && clock.Now() < s.queuedCallDeadline
 }

@@ -65,6 +65,8 @@ type server struct {
 	mutex sync.Mutex
 	nodeTable
 	threads threadTable
+	// queuedCallDeadline is the latest of any directory, or 0.
+	queuedCallDeadline time.Duration
 	// pageCachers holds the open nodes with a writer of which the kernel may have pages, and so stores.
 	pageCachers map[*node]struct{}
 	// activeReaders holds the open nodes without a writer, except those that dropIdleReader has removed.

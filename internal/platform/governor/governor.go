@@ -18,7 +18,7 @@ import (
 
 const (
 	sampleInterval    = 50 * time.Millisecond
-	requestsPerSample = 16
+	requestsPerSample = 64
 	maxProcessorCount = 12
 	// A mount becomes busy above busyCores and idle below idleCores. A busy one keeps its processors
 	// at targetUtilization, because callers wait whenever all are in use.
