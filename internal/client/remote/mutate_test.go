@@ -20,7 +20,7 @@ func TestDeadlineEndsOnTheShardNoLaterThanOnTheHost(t *testing.T) {
 		}
 		replyDelay := time.Duration(rapid.IntRange(0, 60_000).Draw(t, "delay")) * time.Millisecond
 		deadline := start + time.Duration(rapid.IntRange(-60_000, 3_600_000).Draw(t, "deadline"))*time.Millisecond
-		clocks := shardClocks{readings: map[statemachine.ShardID]clockReading{
+		clocks := shardClocks{readings: []clockReading{
 			1: {readShardClock(start), start + replyDelay},
 		}}
 		id := model.RequestID{Deadlines: clocks.convertTime(deadline, []statemachine.ShardID{1, 2})}
