@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// minDiskEntryBytes is the least that an entry counts for, which bounds the memory of the index
-	// and the number of writes per second.
+	// minDiskEntryBytes is the least that an entry counts for, which bounds the memory of the index.
 	minDiskEntryBytes = 32 << 10
+	// minDiskWriteBytes is the least that a write counts for, which bounds the number of writes per second.
+	minDiskWriteBytes = 8 << 10
 	// diskWriteBytesPerSecond leaves most of the disk's bandwidth to the Raft log.
 	diskWriteBytesPerSecond = 16 << 20
 	diskQueueBytes          = 16 << 20
@@ -76,7 +77,7 @@ func NewDiskCache(fs vfs.FS, directory string, maxBytes int64) *DiskCache {
 		maxBytes:    uint64(max(maxBytes, 0)),
 		index:       slotIndex{elements: map[objectRange]*list.Element{}},
 		store:       slotStore{directory: directory, files: map[int64]*slotFile{}},
-		queue:       make(chan diskWrite, diskQueueBytes/minDiskEntryBytes),
+		queue:       make(chan diskWrite, diskQueueBytes/minDiskWriteBytes),
 		queueBudget: semaphore.NewWeighted(diskQueueBytes),
 		readBudget:  semaphore.NewWeighted(diskReadConcurrency),
 		readTimeout: diskReadTimeout,
@@ -84,8 +85,10 @@ func NewDiskCache(fs vfs.FS, directory string, maxBytes int64) *DiskCache {
 	}
 }
 
-func computeDiskWeight(length int) int {
-	return max((length+minSlotBytes-1)/minSlotBytes*minSlotBytes, minDiskEntryBytes)
+func computeDiskWeight(length int) int { return max(computeWriteWeight(length), minDiskEntryBytes) }
+
+func computeWriteWeight(length int) int {
+	return max((length+minSlotBytes-1)/minSlotBytes*minSlotBytes, minDiskWriteBytes)
 }
 
 // Run writes queued ranges and adapts the capacity to the free space. When ctx ends it releases all space.
@@ -102,7 +105,7 @@ func (c *DiskCache) Run(ctx context.Context) {
 		case <-ticker.C:
 			c.updateCapacity()
 		case write := <-c.queue:
-			weight := computeDiskWeight(len(write.data))
+			weight := computeWriteWeight(len(write.data))
 			if limiter.WaitN(ctx, weight) == nil {
 				c.writeRange(write)
 			}
@@ -115,7 +118,7 @@ func (c *DiskCache) Run(ctx context.Context) {
 func (c *DiskCache) enqueueWrite(write diskWrite) {
 	switch {
 	case c.maxBytes == 0 || c.index.hasKey(write.key):
-	case c.queueBudget.TryAcquire(int64(computeDiskWeight(len(write.data)))):
+	case c.queueBudget.TryAcquire(int64(computeWriteWeight(len(write.data)))):
 		c.queue <- write
 	default:
 		diskCacheDroppedWrites.Inc()

@@ -56,6 +56,7 @@ type Service struct {
 	downloadBudget *semaphore.Weighted
 	putBudget      *semaphore.Weighted
 	partBudget     partBudget
+	prefetchSlots  *semaphore.Weighted
 }
 
 type objectRange struct {
@@ -79,14 +80,17 @@ func NewService(client *bucket.Client, chunks ChunkStore, cacheBytes int64, disk
 				return uint32(len(cached.data) + len(key.object.Key) + cacheEntryOverheadBytes)
 			},
 			OnAtomicDeletion: func(event otter.DeletionEvent[objectRange, *cachedRange]) {
-				if event.WasEvicted() {
-					diskCache.enqueueWrite(diskWrite{event.Key, event.Value.data, event.Value.readCount.Load() > 1})
+				// Small exports that nobody has read would take most of the disk's writes from the ranges that hosts use.
+				data, readCount := event.Value.data, event.Value.readCount.Load()
+				if event.WasEvicted() && (readCount > 0 || len(data) >= minDiskEntryBytes) {
+					diskCache.enqueueWrite(diskWrite{event.Key, data, readCount > 1})
 				}
 			},
 		}),
 		diskCache:      diskCache,
 		downloadBudget: semaphore.NewWeighted(downloadBudgetBytes),
 		putBudget:      semaphore.NewWeighted(putBudgetBytes),
+		prefetchSlots:  semaphore.NewWeighted(maxPrefetchCount),
 		partBudget:     partBudget{bytes: semaphore.NewWeighted(partBudgetBytes)},
 	}
 }

@@ -13,8 +13,8 @@ import (
 // share one import, and a new key needs no request to the bucket. See journal/decisions/imports-from-events.md.
 
 const (
-	// deferredEventDelay leaves more than half of the 1 s in which a write should reach the other side.
-	deferredEventDelay    = 400 * time.Millisecond
+	// deferredEventDelay leaves half of the 1 s in which a write should reach the other side.
+	deferredEventDelay    = 500 * time.Millisecond
 	maxDeferredEventCount = 4096
 	// newKeyBatchLength bounds the time for which one command keeps the lookups of its shard waiting.
 	newKeyBatchLength = 64

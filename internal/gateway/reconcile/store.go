@@ -20,6 +20,7 @@ const deleteBatchDelay = 10 * time.Millisecond
 // store implements engine.Store. It combines concurrent deletes into DeleteObjects requests.
 type store struct {
 	*bucket.Client
+	content     *content.Service
 	upload      peercopy.UploadFunc
 	ownVersions *ownVersions
 	uploads     *uploadMonitor
@@ -35,7 +36,7 @@ type deletion struct {
 
 func newStore(client *bucket.Client, contentService *content.Service, versions *ownVersions, uploads *uploadMonitor) *store {
 	s := &store{Client: client, upload: contentService.Upload, ownVersions: versions, uploads: uploads}
-	s.lastUploadTime = new(atomic.Int64)
+	s.content, s.lastUploadTime = contentService, new(atomic.Int64)
 	s.deletes = workqueue.NewBatcher(deleteBatchDelay, bucket.MaxDeletionCount, s.sendDeletions)
 	return s
 }

@@ -93,6 +93,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	defer cancelExports()
 	transitions, lateOutcomes := newTransitionBatcher(ctx, leader, leader.Shard), newTransitionBatcher(exportContext, s.node, leader.Shard)
 	t.engine.Caller, t.transitions = leader, transitions
+	t.engine.PrefetchSuccessor = s.store.content.PrefetchSuccessor
 	t.engine.Term, t.engine.TermStart = leader.Term, clock.Now()
 	t.engine.SkippedDeletes, t.deferredEvents = engine.NewSkippedDeletes(s.bucket.GetTime()), t.newDeferredEvents()
 	t.engine.ApplyTransition = func(_ context.Context, transition keytable.Transition) (bool, error) {

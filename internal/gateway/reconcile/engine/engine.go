@@ -83,6 +83,8 @@ type Engine struct {
 	ImportKeys Importer
 	// QueueImport starts the import of a key in the background, which repeats it until it succeeds.
 	QueueImport func(KeyHints)
+	// PrefetchSuccessor, if not nil, is that of content.Service.
+	PrefetchSuccessor func(previous, next *model.ObjectRef)
 	// FormerOwner may be nil.
 	FormerOwner FormerOwner
 	// GenerateNonce returns a number that no other export has used.

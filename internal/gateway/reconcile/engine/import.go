@@ -75,6 +75,7 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 				return err
 			}
 		}
+		usedName := e.beginCheckingImport(ctx, state)
 		current, err := e.headListedObject(ctx, key.Name, "")
 		isChanged := !isVersion(current, state.Record.GetCurrent().MakeRef(key.Name))
 		if err == nil && !isChanged {
@@ -85,6 +86,7 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		switch {
 		case err != nil:
 		case isChanged:
+			e.prefetchContent(state, current)
 			request := &keytable.Import{Mode: keytable.ImportAnnounced, MayHavePredecessor: getVersionID(current) != hints.FirstVersion}
 			if hints.IsForced {
 				request.Mode = keytable.ImportCurrent
@@ -97,8 +99,16 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		if err != nil {
 			return err
 		}
+		e.confirmCheckingImport(usedName, current)
 		return e.auditVersions(ctx, state, hints.Created, getVersionID(current))
 	})
+}
+
+// prefetchContent takes the version that an import has found, or nil.
+func (e *Engine) prefetchContent(state keyState, current *bucket.Object) {
+	if e.PrefetchSuccessor != nil && current != nil && current.Refusal == nil && state.Record.Base.Exists() {
+		e.PrefetchSuccessor(state.Record.Base.MakeRef(state.Name), &current.ObjectRef)
+	}
 }
 
 // confirmObject is Store.ConfirmObject. It uses the listing that the import of current needs anyway, if there is one.

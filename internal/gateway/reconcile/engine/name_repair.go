@@ -16,7 +16,7 @@ import (
 // UsedNames has the names that hosts have used since their last check for lost events.
 type UsedNames interface {
 	HasName(model.Location) bool
-	// BeginWrite precedes a conditional write of a name's key, and ConfirmWrite follows its success.
+	// BeginWrite precedes a conditional write or an import of a name's key, and ConfirmWrite follows its success.
 	BeginWrite(model.Location)
 	ConfirmWrite(model.Location)
 }
@@ -40,6 +40,33 @@ func (e *Engine) sendCheckingWrite(
 		e.UsedNames.ConfirmWrite(location)
 	}
 	return version, err
+}
+
+// beginCheckingImport precedes the HEAD of an import, which like a write spares the name of an existing file the check
+// for an earlier use. It returns the argument of confirmCheckingImport.
+func (e *Engine) beginCheckingImport(ctx context.Context, state keyState) model.Location {
+	prefix, component := keymap.SplitKey(state.Name)
+	if e.UsedNames == nil || component == "" || !state.Record.Base.Exists() {
+		return model.Location{}
+	}
+	directory, _ := e.findDirectory(ctx, prefix) // After an error the name keeps its check.
+	location := model.Location{Directory: directory, Name: keymap.EncodeFileName(component)}
+	if directory == 0 || !e.UsedNames.HasName(location) {
+		return model.Location{}
+	}
+	entry, _ := e.GetSummary(ctx, location)
+	if entry == nil || entry.NeedsMetadata || !entry.Sync.RefersTo(state.Name, state.Record.Base.ID) {
+		return model.Location{}
+	}
+	e.UsedNames.BeginWrite(location)
+	return location
+}
+
+// confirmCheckingImport follows the import of current, which is nil for a delete.
+func (e *Engine) confirmCheckingImport(location model.Location, current *bucket.Object) {
+	if location.Directory != 0 && current != nil && current.Refusal == nil {
+		e.UsedNames.ConfirmWrite(location)
+	}
 }
 
 // CheckOtherKeys imports what the bucket has for the name at location, whose entry has kind: the prefix
