@@ -128,12 +128,16 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 
 	input, runtimeGovernor := takeBuffer(largeBufferBytes), governor.New()
 	var readErr syscall.Errno
+	loop := loopDetector{governor: runtimeGovernor}
 	readRequests := func(descriptor uintptr) (isFinished bool) {
 		for {
 			var byteCount int
 			if byteCount, readErr = transferNonblocking(unix.SYS_READ, descriptor, input.bytes); readErr == 0 {
 				runtimeGovernor.NoteWork()
+				loop.recordRequest(input, byteCount)
 				input = d.dispatchRequest(input, byteCount)
+			} else if readErr == unix.EAGAIN && loop.shouldPoll(&d.active) {
+				continue
 			} else if readErr != unix.EINTR && readErr != unix.ENOENT {
 				return readErr != unix.EAGAIN
 			}
