@@ -13,7 +13,7 @@ import (
 
 const (
 	// MaxLeasedEntryCount is the greatest PageRequest.Limit.
-	MaxLeasedEntryCount = 256
+	MaxLeasedEntryCount = 512
 	// MaxUsedNameCount is the greatest length of UsedNames.Locations.
 	MaxUsedNameCount = 4096
 )
@@ -26,9 +26,14 @@ type PageRequest struct {
 	Location  model.Location
 	// Start is the least name to return.
 	Start string
+	// Limit is 0 if the host needs only the lease and Page.Version.
 	Limit uint32
 	// Duration is that of the lease, at most statemachine.MaxReadLease.
 	Duration time.Duration
+	// LeaseID, if not 0, is that of an earlier page. The new lease gets the same id, so that one release ends both.
+	LeaseID uint64
+	// Verifies makes the gateway first read the attributes of unverified entries from the bucket.
+	Verifies bool
 }
 
 // PageEntry is one entry of a Page.
@@ -49,7 +54,7 @@ type ReadLease struct {
 type Page struct {
 	Lease   ReadLease
 	Entries []PageEntry
-	// More means that the page ends at its last entry, before the end of the directory.
+	// More means that the page ends before Next, and so before the end of the directory.
 	More bool
 	// IsExhaustive means that every other name in the range of the page is absent.
 	IsExhaustive bool
@@ -58,6 +63,14 @@ type Page struct {
 	Clock model.ShardTime
 	// TouchTime is the time of the last change of the entries, or 0.
 	TouchTime int64
+	Next      string
+	// Version, unless it is 0, is equal for two pages only if no entry that a page can show has changed between them.
+	// The lease of the later one then covers both.
+	Version uint64
+	// FirstUnverified is the least name that the page omits because it is unverified, or "".
+	FirstUnverified string
+	// IsUnlisted means that the lease was refused because the directory's keys have not been imported.
+	IsUnlisted bool
 }
 
 func (r *Page) GetClock() *model.ShardTime { return &r.Clock }

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 11
+	o = append(o, 0x9b)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Lease.Directory.MarshalMsg(o)
@@ -42,6 +42,10 @@ func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.TouchTime)
+	o = msgp.AppendString(o, z.Next)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendString(o, z.FirstUnverified)
+	o = msgp.AppendBool(o, z.IsUnlisted)
 	return
 }
 
@@ -183,6 +187,38 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Next, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstUnverified, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstUnverified")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsUnlisted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnlisted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -201,7 +237,7 @@ func (z *Page) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += 1 + msgp.StringPrefixSize + len(z.Entries[za0001].Name) + z.Entries[za0001].Snapshot.Msgsize() + msgp.BoolSize
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + z.Clock.Msgsize() + msgp.Int64Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + z.Clock.Msgsize() + msgp.Int64Size + msgp.StringPrefixSize + len(z.Next) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.FirstUnverified) + msgp.BoolSize
 	return
 }
 
@@ -274,8 +310,8 @@ func (z *PageEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
@@ -290,6 +326,8 @@ func (z *PageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Start)
 	o = msgp.AppendUint32(o, z.Limit)
 	o = msgp.AppendDuration(o, z.Duration)
+	o = msgp.AppendUint64(o, z.LeaseID)
+	o = msgp.AppendBool(o, z.Verifies)
 	return
 }
 
@@ -354,6 +392,22 @@ func (z *PageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LeaseID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaseID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Verifies, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Verifies")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -368,7 +422,7 @@ func (z *PageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PageRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Directory.Msgsize() + z.Location.Msgsize() + msgp.StringPrefixSize + len(z.Start) + msgp.Uint32Size + msgp.DurationSize
+	s = 1 + msgp.Uint32Size + z.Directory.Msgsize() + z.Location.Msgsize() + msgp.StringPrefixSize + len(z.Start) + msgp.Uint32Size + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

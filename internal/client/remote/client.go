@@ -115,6 +115,7 @@ type Client struct {
 	directoryRenewals directoryRenewals
 	pages             pageTable
 	pageCalls         errgroup.Group
+	walks             walkTable
 	usedNames         usedNames
 	queuedChecks      queuedChecks
 	imports           importObservations

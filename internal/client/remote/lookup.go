@@ -53,9 +53,6 @@ func (c *Client) LookupName(ctx context.Context, location model.Location, option
 	if err != nil {
 		return Entry{}, err
 	}
-	if reply.Snapshot.Stat.Kind != model.KindDirectory {
-		c.recordQueuedCheck(location)
-	}
 	if !reply.Found {
 		return Entry{}, ErrNotFound
 	}
@@ -71,7 +68,8 @@ func (c *Client) fetchEntry(
 ) (reply *protocol.LookupReply, isChecked bool, err error) {
 	intent := options.Open
 	if !options.NeedsContent && (intent == nil || !intent.IsWriter) {
-		if reply = c.lookupInPage(location); reply != nil {
+		reply = c.lookupInPage(location, intent != nil && intent.NeedsBytes)
+		if reply != nil {
 			return reply, false, nil
 		}
 	}
@@ -148,6 +146,9 @@ func (c *Client) finishLookup(
 	} else if reply.Snapshot.Stat.Kind == model.KindDirectory {
 		c.recordUsedDirectories([]model.Location{location})
 	}
+	if reply.Snapshot.Stat.Kind != model.KindDirectory {
+		c.recordQueuedCheck(location)
+	}
 	c.pages.recordKind(location.Directory, reply.Snapshot.Stat.Kind)
 }
 
@@ -214,7 +215,21 @@ func (c *Client) ListKnownDirectories(directory model.InodeID) (names []string) 
 func (c *Client) ReadDirectory(
 	ctx context.Context, request *protocol.ReadDirectoryRequest,
 ) (*protocol.ReadDirectoryReply, error) {
-	defer c.pages.recordListing(request.Directory)
+	window := 0
+	if request.After == "" {
+		window = c.readTreeAhead(request.Directory)
+	}
+	reply, err := c.fetchListing(ctx, request)
+	c.pages.recordListing(request.Directory)
+	if err == nil {
+		c.recordSubdirectories(request, reply.Entries, window)
+	}
+	return reply, err
+}
+
+func (c *Client) fetchListing(
+	ctx context.Context, request *protocol.ReadDirectoryRequest,
+) (*protocol.ReadDirectoryReply, error) {
 	if request.After == "" {
 		c.directories.Lookup(model.Location{Directory: request.Directory}) // The check of a listing covers its prefix.
 		defer c.recordQueuedCheck(model.Location{Directory: request.Directory})

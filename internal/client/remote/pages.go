@@ -1,9 +1,10 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"strings"
+	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -25,6 +26,8 @@ const (
 	// firstPageLength is the limit of a page when nothing predicts how much of it is used.
 	firstPageLength   = 128
 	removalPageLength = 4
+	// verificationTimeout is the further time for which a lookup waits for a page that needs the bucket.
+	verificationTimeout = 2 * time.Second
 	// maxPageCallCount bounds the calls that wait for an unavailable shard.
 	maxPageCallCount = 256
 )
@@ -32,42 +35,30 @@ const (
 // leasedPage is a page or the call that fetches it.
 type leasedPage struct {
 	request protocol.PageRequest
-	// expiry is on clock.Now.
-	expiry time.Duration
-	// reply is set before loaded is closed, unless there is no lease.
+	// sendTime is on clock.Now.
+	sendTime time.Duration
+	// isReadAhead means that nobody waits for the reply, so that its delay says nothing about the round trip.
+	isReadAhead atomic.Bool
+	// reply is set before loaded is closed. It has no lease if the call has failed.
 	reply  *protocol.Page
 	loaded chan struct{}
 }
 
-// awaitReply returns the page if it is of directory and its lease is valid, and otherwise nil. p may be nil.
-func (p *leasedPage) awaitReply(directory model.InodeID) *protocol.Page {
-	if p == nil || !awaitClose(p.loaded, p.expiry-clock.Now()) || p.reply == nil {
-		return nil
-	}
-	if p.reply.Lease.Directory != directory || clock.Now() >= p.expiry {
-		return nil
-	}
-	return p.reply
+// getExpiry returns the end of the lease on clock.Now. p must be loaded.
+func (p *leasedPage) getExpiry() time.Duration {
+	return p.sendTime + DiscountDrift(p.reply.Delay+p.request.Duration)
 }
 
-// findEntry returns a nil entry for a name that is known to be absent. p may be nil.
-func (p *leasedPage) findEntry(location model.Location) (entry *protocol.PageEntry, isKnown bool) {
-	page := p.awaitReply(location.Directory)
-	if page == nil || location.Name < p.request.Start {
-		return nil, false
+// getWaitDeadline returns the time on clock.Now after which a lookup does not wait for p.
+func (p *leasedPage) getWaitDeadline() time.Duration {
+	if p.request.Verifies {
+		return p.sendTime + p.request.Duration + verificationTimeout
 	}
-	compareName := func(entry protocol.PageEntry, name string) int { return strings.Compare(entry.Name, name) }
-	index, isFound := slices.BinarySearchFunc(page.Entries, location.Name, compareName)
-	if isFound {
-		return &page.Entries[index], true
-	}
-	return nil, page.IsExhaustive && (index < len(page.Entries) || !page.More)
+	return p.sendTime + p.request.Duration
 }
 
 func (p *leasedPage) setReply(reply *protocol.Page) {
-	if reply != nil && reply.Lease.ID != 0 {
-		p.reply = reply
-	}
+	p.reply = cmp.Or(reply, &protocol.Page{})
 	close(p.loaded)
 }
 
@@ -78,26 +69,29 @@ func (c *Client) newPage(request protocol.PageRequest, useTime time.Duration) *l
 	if c.config.Strict || mean >= DiscountDrift(request.Duration) {
 		return nil
 	}
-	expiry := clock.Now() + DiscountDrift(request.Duration)
-	return &leasedPage{request: request, expiry: expiry, loaded: make(chan struct{})}
+	return &leasedPage{request: request, sendTime: clock.Now(), loaded: make(chan struct{})}
 }
 
 // requestPage is newPage that also starts the call.
 func (c *Client) requestPage(request protocol.PageRequest, useTime time.Duration) *leasedPage {
 	page := c.newPage(request, useTime)
 	isStarted := page != nil && c.pageCalls.TryGo(func() error {
-		sendTime := clock.Now()
-		reply, err := Call(c.NewCallContext(), c, mountrpc.LeasePage, &page.request)
-		page.setReply(reply)
-		if err == nil {
-			c.roundTrip.addSample(clock.Now() - sendTime)
-		}
-		return nil // the lookup that needs the page asks the shard, and reports its own error
+		c.sendPageRequest(page)
+		return nil
 	})
 	if !isStarted {
 		return nil
 	}
 	return page
+}
+
+// sendPageRequest drops any error, because the lookup that needs the page then asks the shard and reports its own.
+func (c *Client) sendPageRequest(page *leasedPage) {
+	reply, err := Call(c.NewCallContext(), c, mountrpc.LeasePage, &page.request)
+	if err == nil && !page.isReadAhead.Load() {
+		c.roundTrip.addSample(clock.Now() - page.sendTime - reply.Delay)
+	}
+	page.setReply(reply)
 }
 
 // prefetchPage asks for the entries of location if that is probably a directory. A page costs more than a lookup and
@@ -106,7 +100,8 @@ func (c *Client) prefetchPage(location model.Location) *leasedPage {
 	if !c.pages.expectsDirectory(location.Directory) {
 		return nil
 	}
-	if c.isNear(location.Directory) && !c.pages.isScanned(location.Directory) {
+	isScanned := c.pages.isScanned(location.Directory)
+	if isScanned && c.readLeasesAhead(location) || !isScanned && c.isNear(location.Directory) {
 		return nil
 	}
 	shard, isKnown := c.predictHome(location)
@@ -131,41 +126,42 @@ func (c *Client) predictHome(location model.Location) (_ statemachine.ShardID, i
 	return model.GetPrefixShard(prefix, c.router.ShardCount()), true
 }
 
-// fetchFirstPage returns the call for the first entries of directory, or nil.
-func (c *Client) fetchFirstPage(directory model.InodeID) *leasedPage {
-	page := c.requestPage(makePageRequest(model.Location{Directory: directory}, firstPageLength), prefetchUseTime)
-	c.pages.setPage(directory, page)
-	return page
+// fetchFirstPage starts the call for the first entries of directory.
+func (c *Client) fetchFirstPage(directory model.InodeID) {
+	request := makePageRequest(model.Location{Directory: directory}, firstPageLength)
+	c.pages.setPage(directory, c.requestPage(request, prefetchUseTime))
 }
 
 // lookupInPage returns the reply that the shard would give, or nil. It leaves directories to the shard,
-// which grants their leases.
-func (c *Client) lookupInPage(location model.Location) *protocol.LookupReply {
-	entry, isKnown := c.pages.getPage(location.Directory).findEntry(location)
-	if limit := c.pages.recordLookup(location.Directory, isKnown); limit > 0 {
-		page := c.requestPage(makePageRequest(location, limit), scanUseTime)
-		c.pages.setPage(location.Directory, page)
-		entry, isKnown = page.findEntry(location)
-	}
-	switch {
-	case entry != nil && entry.Snapshot.Stat.Kind == model.KindDirectory:
-		c.pages.recordKind(location.Directory, model.KindDirectory)
-		return nil
-	case !isKnown || !c.recordUsedName(location):
+// which grants their leases. isRead means that the caller will read the file.
+func (c *Client) lookupInPage(location model.Location, isRead bool) *protocol.LookupReply {
+	answer := c.findInPages(location, isRead)
+	if answer.page == nil {
 		return nil
 	}
+	c.prefetchFiles(location.Directory, answer.upcoming)
+	reply, checked := &protocol.LookupReply{}, location
+	if entry := answer.entry; entry != nil {
+		reply.Found, reply.Snapshot, reply.HasExtents = true, entry.Snapshot, entry.HasExtents
+		checked.Name = "" // The check of a listing covers its files.
+	}
+	c.pages.recordKind(location.Directory, reply.Snapshot.Stat.Kind)
+	if reply.Snapshot.Stat.Kind == model.KindDirectory || !c.recordUsedName(checked) {
+		return nil
+	}
+	// An export frees the chunks of a file without changing the version of its page.
+	if clock.Now()-answer.page.sendTime > recentSnapshotLifetime && len(reply.Snapshot.Extents.ListChunks()) > 0 {
+		reply.Snapshot.Extents, reply.HasExtents = nil, false
+	}
+	c.recordQueuedCheck(checked)
 	pageHitCounter.Inc()
-	if entry == nil {
-		return &protocol.LookupReply{}
-	}
-	return &protocol.LookupReply{Found: true, Snapshot: entry.Snapshot, HasExtents: entry.HasExtents}
+	return reply
 }
 
 // listFromPage returns the start of a listing of directory, or nil.
 func (c *Client) listFromPage(directory model.InodeID, limit uint32) *protocol.ReadDirectoryReply {
-	leased := c.pages.getPage(directory)
-	page := leased.awaitReply(directory)
-	if page == nil || leased.request.Start != "" || !page.IsExhaustive || len(page.Entries) > int(limit) ||
+	page, _, _ := c.pages.awaitFirstPage(directory)
+	if page == nil || !page.IsExhaustive || len(page.Entries) > int(limit) ||
 		!c.recordUsedName(model.Location{Directory: directory}) {
 		return nil
 	}
@@ -180,19 +176,32 @@ func (c *Client) listFromPage(directory model.InodeID, limit uint32) *protocol.R
 // findChangeTimeInPage is FetchEntryChangeTime without its two round trips. A listing usually follows, so a distant
 // gateway is asked for the first page, which then answers that too.
 func (c *Client) findChangeTimeInPage(directory model.FileRef) (changeTime int64, isKnown bool) {
-	page := c.pages.getPage(directory.Inode).awaitReply(directory.Inode)
-	if page == nil && !c.isNear(directory.Inode) {
-		page = c.fetchFirstPage(directory.Inode).awaitReply(directory.Inode)
+	_, grant, isExpected := c.pages.awaitFirstPage(directory.Inode)
+	if grant == nil && isExpected {
+		c.renewPages(directory.Inode)
+		_, grant, _ = c.pages.awaitFirstPage(directory.Inode)
+	} else if grant == nil && !c.isNear(directory.Inode) {
+		c.fetchFirstPage(directory.Inode)
+		_, grant, _ = c.pages.awaitFirstPage(directory.Inode)
 	}
 	stat, _, isLeased := c.directories.Get(directory.Location)
 	switch {
-	case page == nil || !isLeased || stat.Inode != directory.Inode:
+	case grant == nil || !isLeased || stat.Inode != directory.Inode:
 		return 0, false
-	case page.TouchTime > stat.ChangeTime:
-		return page.TouchTime, true
+	case grant.TouchTime > stat.ChangeTime:
+		return grant.TouchTime, true
 	}
 	// After a later change of the attributes, only the parent's shard knows whether it has applied that time.
-	return 0, page.TouchTime == 0 || page.TouchTime == stat.Attributes.ModifyTime
+	return 0, grant.TouchTime == 0 || grant.TouchTime == stat.Attributes.ModifyTime
+}
+
+// renewPages starts the call for another lease on the pages of directory.
+func (c *Client) renewPages(directory model.InodeID) {
+	c.pages.mutex.Lock()
+	defer c.pages.mutex.Unlock()
+	if state := c.pages.findDirectory(directory); state != nil && state.pending == nil {
+		c.requestScanPage(state, "", 0)
+	}
 }
 
 // isNear reports whether the gateway that has the entries of directory is near.
@@ -216,12 +225,9 @@ func (c *Client) SendRemoval(
 		return Mutate(ctx, c, held, mountrpc.Remove, removal, &removal.ID)
 	}
 	request := &protocol.RemovalWithPage{Removal: *removal, Page: page.request}
-	if previous := c.pages.takePage(directory).awaitReply(directory); previous != nil {
-		request.Release = previous.Lease
-	}
+	request.Release = c.pages.takeDirectory(directory).awaitLease()
 	reply, err := Mutate(ctx, c, held, mountrpc.RemoveWithPage, request, &request.Removal.ID)
 	if err == nil && reply.Page != nil {
-		page.expiry += DiscountDrift(reply.Page.Delay)
 		page.setReply(reply.Page)
 		c.pages.setPage(directory, page)
 		c.pages.recordListing(directory)
@@ -255,12 +261,30 @@ func (c *Client) releasePages(request any) {
 }
 
 func (c *Client) releasePage(directory model.InodeID) {
-	if leased := c.pages.takePage(directory); leased != nil && clock.Now() < leased.expiry {
-		c.pageCalls.TryGo(func() error {
-			if page := leased.awaitReply(directory); page != nil {
-				_, _ = Call(c.NewCallContext(), c, mountrpc.ReleasePage, &page.Lease) // the lease also ends by itself
-			}
-			return nil
-		})
+	state := c.pages.takeDirectory(directory)
+	if state == nil || state.pending == nil && clock.Now() >= state.expiry {
+		return
 	}
+	c.pageCalls.TryGo(func() error {
+		if lease := state.awaitLease(); lease.ID != 0 {
+			_, _ = Call(c.NewCallContext(), c, mountrpc.ReleasePage, &lease) // the lease also ends by itself
+		}
+		return nil
+	})
+}
+
+// awaitLease returns the valid lease of d, or the zero value. d is nil or has left its table.
+func (d *pagedDirectory) awaitLease() protocol.ReadLease {
+	if d == nil {
+		return protocol.ReadLease{}
+	}
+	page := d.pending
+	if page != nil && awaitClose(page.loaded, page.sendTime+page.request.Duration-clock.Now()) &&
+		page.reply.Lease.Directory == d.id && clock.Now() < page.getExpiry() {
+		return page.reply.Lease
+	}
+	if clock.Now() < d.expiry {
+		return d.grant.Lease
+	}
+	return protocol.ReadLease{}
 }

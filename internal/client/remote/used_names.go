@@ -42,6 +42,9 @@ func (c *Client) recordUsedName(location model.Location) bool {
 	n := &c.usedNames
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if count := len(n.queued); count > 0 && n.queued[count-1] == location {
+		return true
+	}
 	if n.unconfirmedCount == protocol.MaxUsedNameCount {
 		return false
 	}

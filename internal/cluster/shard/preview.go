@@ -82,7 +82,7 @@ func (t *readLeaseTable) grantPreviewLease(scope statemachine.Scope, expiry time
 			changeCount++
 		}
 	}
-	return t.addLeaseLocked(scope, now, expiry-now, changeCount)
+	return t.addLeaseLocked(scope, newRandomID(), now, expiry-now, changeCount)
 }
 
 // AwaitStored returns once this node has stored an uncommitted command of shard that contains tag.

@@ -56,7 +56,7 @@ func checkUncommittedPreview(t *testing.T, node *shard.Node, leader *shard.Leade
 		return false
 	}
 	require.Len(t, stored.Voters, 3)
-	lease, _ := leader.ReadWithLease(ctx, time.Millisecond, func(view *statemachine.View) { view.Scope = changedScope })
+	lease, _ := leader.ReadWithLease(ctx, 0, time.Millisecond, func(view *statemachine.View) { view.Scope = changedScope })
 	require.Zero(t, lease)
 	queryCtx, cancelQuery := context.WithTimeout(ctx, 10*time.Millisecond)
 	defer cancelQuery()

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -25,7 +26,9 @@ import (
 const (
 	// leaseCooldown is how long a scope gets no lease after one has delayed a command, or after a preview of its change.
 	leaseCooldown = time.Second
-	minSweepCount = 64
+	// versionLifetime is how long after its last lease a scope keeps its version.
+	versionLifetime = time.Second
+	minSweepCount   = 64
 )
 
 var (
@@ -43,6 +46,8 @@ var (
 type ReadLease struct {
 	Scope statemachine.Scope
 	ID    uint64
+	// Version is equal for two leases only if their scope has not changed between them. It is 0 if that is unknown.
+	Version uint64
 }
 
 type leaseExpiry struct {
@@ -58,6 +63,9 @@ type leasedScope struct {
 	revealTime time.Duration
 	// cooldownEnd is when grantLease accepts the scope again.
 	cooldownEnd time.Duration
+	// version is that of the leases since the last change, or 0. The scope stays in the table until versionEnd.
+	version    uint64
+	versionEnd time.Duration
 }
 
 func (s *leasedScope) getExpiry() time.Duration {
@@ -101,32 +109,50 @@ func newReadLeaseTable(previousExpiry time.Duration) *readLeaseTable {
 	return table
 }
 
-// grantLease must not run concurrently with recordChanges, or on state from before its last call.
-func (t *readLeaseTable) grantLease(scope statemachine.Scope, now, duration time.Duration) ReadLease {
+// grantLease must not run concurrently with recordChanges, or on state from before its last call. The lease gets id
+// unless that is 0.
+func (t *readLeaseTable) grantLease(scope statemachine.Scope, id uint64, now, duration time.Duration) ReadLease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.sweepScopesLocked(now); now < max(t.previousExpiry, t.scopes[scope].cooldownEnd) || len(t.listPreviewed(scope)) > 0 {
 		return ReadLease{}
 	}
-	return t.addLeaseLocked(scope, now, duration, 0)
+	state := t.scopes[scope]
+	state.version, state.versionEnd = cmp.Or(state.version, newRandomID()), now+versionLifetime
+	t.scopes[scope] = state
+	lease := t.addLeaseLocked(scope, cmp.Or(id, newRandomID()), now, duration, 0)
+	lease.Version = state.version
+	return lease
+}
+
+func newRandomID() uint64 { return rand.Uint64() | 1 }
+
+// endVersionLocked gives the next lease of scope another version.
+func (t *readLeaseTable) endVersionLocked(scope statemachine.Scope) {
+	if state := t.scopes[scope]; state.version != 0 {
+		state.version = 0
+		t.scopes[scope] = state
+	}
 }
 
 func (t *readLeaseTable) sweepScopesLocked(now time.Duration) {
 	if len(t.scopes) >= t.sweepCount {
 		maps.DeleteFunc(t.scopes, func(_ statemachine.Scope, state leasedScope) bool {
-			return max(state.getExpiry(), state.cooldownEnd) <= now
+			return max(state.getExpiry(), state.cooldownEnd, state.versionEnd) <= now
 		})
 		t.sweepCount = minSweepCount + 2*len(t.scopes)
 	}
 }
 
-func (t *readLeaseTable) addLeaseLocked(scope statemachine.Scope, now, duration time.Duration, previewedChangeCount int) ReadLease {
+func (t *readLeaseTable) addLeaseLocked(
+	scope statemachine.Scope, id uint64, now, duration time.Duration, previewedChangeCount int,
+) ReadLease {
 	state := t.scopes[scope]
-	granted := leaseExpiry{rand.Uint64() | 1, now + min(duration, statemachine.MaxReadLease), previewedChangeCount}
+	granted := leaseExpiry{id, now + min(duration, statemachine.MaxReadLease), previewedChangeCount}
 	state.leases = append(slices.DeleteFunc(state.leases, func(lease leaseExpiry) bool { return lease.time <= now }), granted)
 	t.scopes[scope] = state
 	readLeaseCount.Inc()
-	return ReadLease{scope, granted.id}
+	return ReadLease{Scope: scope, ID: id}
 }
 
 func (t *readLeaseTable) releaseLease(released ReadLease) {
@@ -146,13 +172,18 @@ func (t *readLeaseTable) recordChanges(changed []statemachine.Scope) {
 	for _, scope := range changed {
 		state := t.scopes[scope]
 		revealTime = max(revealTime, state.countChange())
+		if state.version != 0 {
+			t.endVersionLocked(scope)
+		}
 	}
 	if revealTime == 0 {
 		return
 	}
 	if delay := revealTime - clock.Now(); delay > 0 {
 		for _, scope := range changed { // a rename appears in both of its directories at once
-			t.scopes[scope] = leasedScope{t.scopes[scope].leases, revealTime, revealTime + leaseCooldown}
+			t.scopes[scope] = leasedScope{
+				leases: t.scopes[scope].leases, revealTime: revealTime, cooldownEnd: revealTime + leaseCooldown,
+			}
 		}
 		t.revealTime.Store(max(t.revealTime.Load(), int64(revealTime)))
 		readLeaseDelaySeconds.Observe(delay.Seconds())
@@ -190,13 +221,16 @@ func (l *Leader) AwaitReadLeases(ctx context.Context) error { return l.readLease
 
 // ReadWithLease is Read that leases the View.Scope that read sets: nobody learns of a change of it for
 // duration, at most statemachine.MaxReadLease. If no lease is granted, the caller must discard what it has read.
-func (l *Leader) ReadWithLease(ctx context.Context, duration time.Duration, read func(*statemachine.View)) (lease ReadLease, err error) {
+// id is 0, or that of the same client's earlier lease, which then ends with the same release.
+func (l *Leader) ReadWithLease(
+	ctx context.Context, id uint64, duration time.Duration, read func(*statemachine.View),
+) (lease ReadLease, err error) {
 	if !l.canGrantLease() {
 		return lease, nil
 	}
 	err = l.readState(ctx, func(view *statemachine.View) {
 		if read(view); view.Scope != 0 {
-			lease = l.readLeases.grantLease(view.Scope, clock.Now(), duration)
+			lease = l.readLeases.grantLease(view.Scope, id, clock.Now(), duration)
 		}
 	})
 	return lease, err
@@ -209,3 +243,10 @@ func (l *Leader) canGrantLease() bool {
 
 // ReleaseReadLease ends a lease that its holder no longer uses.
 func (l *Leader) ReleaseReadLease(lease ReadLease) { l.readLeases.releaseLease(lease) }
+
+// EndVersion follows a change of what a read of scope returns, if no command has made it.
+func (l *Leader) EndVersion(scope statemachine.Scope) {
+	l.readLeases.mutex.Lock()
+	defer l.readLeases.mutex.Unlock()
+	l.readLeases.endVersionLocked(scope)
+}

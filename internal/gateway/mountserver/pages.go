@@ -26,23 +26,44 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 	if err := c.preparePrefixCheck(ctx, request.Directory); err != nil {
 		return nil, err
 	}
+	startTime := clock.Now()
+	if request.Verifies {
+		c.verifyPage(ctx, request)
+	}
+	delay := clock.Now() - startTime
 	var page *protocol.Page
-	lease, err := c.term.leader.ReadWithLease(ctx, request.Duration, func(view *statemachine.View) {
+	lease, err := c.term.leader.ReadWithLease(ctx, request.LeaseID, request.Duration, func(view *statemachine.View) {
 		page = namespace.ReadPage(view, new(makeOrigin(c.identity)), request)
 	})
 	if lease.ID == 0 {
-		return &protocol.Page{}, err
+		refusal := &protocol.Page{}
+		if page != nil {
+			refusal.FirstUnverified, refusal.IsUnlisted = page.FirstUnverified, page.IsUnlisted
+		}
+		return refusal, err
 	}
 	if len(c.term.prunes.listRecalls(model.Location{Directory: page.Lease.Directory})) > 0 {
 		c.term.leader.ReleaseReadLease(lease)
 		return &protocol.Page{}, nil
 	}
-	page.Lease.ID = lease.ID
+	page.Lease.ID, page.Version, page.Delay = lease.ID, lease.Version, delay
 	c.Syncer.NoteListing(page.Lease.Directory) // The host can crash before it reports its use of the page.
 	for index := range page.Entries {
 		c.term.progress.applyProgress(&page.Entries[index].Snapshot.Stat)
 	}
 	return page, nil
+}
+
+// verifyPage drops any error, because the page then omits the entry, and its lookup reports the cause.
+func (c *call) verifyPage(ctx context.Context, request *protocol.PageRequest) {
+	var page *protocol.Page
+	_ = c.term.leader.ReadLocal(func(view *statemachine.View) {
+		page = namespace.ReadPage(view, new(makeOrigin(c.identity)), request)
+	})
+	if page != nil && page.FirstUnverified != "" {
+		first := model.Location{Directory: page.Lease.Directory, Name: page.FirstUnverified}
+		_ = c.Syncer.VerifyEntries(ctx, first, int(request.Limit))
+	}
 }
 
 func (c *call) releasePage(_ context.Context, lease *protocol.ReadLease) (*wire.Empty, error) {
@@ -61,7 +82,7 @@ func (c *call) removeWithPage(ctx context.Context, request *protocol.RemovalWith
 	delay := clock.Now() - startTime
 	if page, err := c.leasePage(ctx, &request.Page); err == nil {
 		reply = new(*reply)
-		reply.Page, page.Delay = page, delay
+		reply.Page, page.Delay = page, page.Delay+delay
 	}
 	return reply, nil
 }

@@ -58,6 +58,8 @@ func (*fakeSyncer) CheckNameLength(string, model.Kind) error { return nil }
 
 func (s *fakeSyncer) NoteOverdue(location model.Location) { s.NoteOpen(location, false) }
 
+func (s *fakeSyncer) NoteFile(location model.Location) { s.NoteOpen(location, false) }
+
 func (s *fakeSyncer) NoteListing(directory model.InodeID) {
 	s.NoteOpen(model.Location{Directory: directory}, false)
 }

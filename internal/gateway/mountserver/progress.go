@@ -8,6 +8,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -80,6 +81,7 @@ func (c *call) reportProgress(ctx context.Context, report *protocol.ProgressRepo
 			renamed.Files = append(renamed.Files, progress)
 		case result.Reply.Snapshot.Stat.Kind == model.KindFile && result.Reply.Snapshot.Stat.Revision == progress.Base:
 			c.term.progress.recordProgress(&result.Reply.Snapshot.Stat, progress.ModifyTime, c.LeaseDuration)
+			c.term.leader.EndVersion(statemachine.Scope(result.Reply.Location.Directory))
 		}
 	}
 	return renamed, nil

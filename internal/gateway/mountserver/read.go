@@ -91,8 +91,12 @@ func (c *call) findEntry(ctx context.Context, location model.Location, checkBuck
 	if !skipsBucket && (err == nil || status.Is(err, status.NotFound)) {
 		// A mount can open a file with the reply to any lookup. It reports the leased directories that need a check.
 		needsCheck = checkBucket || c.Syncer.NeedsCheck(location)
-		if !needsCheck && (err != nil || !isLeasable(&result.Reply.Snapshot.Stat)) {
+		switch {
+		case needsCheck:
+		case err != nil || isUnreadableDirectory(&result.Reply.Snapshot.Stat):
 			c.Syncer.NoteOpen(location, err != nil)
+		case result.Reply.Snapshot.Stat.Kind != model.KindDirectory:
+			c.Syncer.NoteFile(location)
 		}
 	}
 	query.Origin.NamesChecked = true

@@ -23,6 +23,8 @@ type Syncer interface {
 	// PreparePage imports the next keys of a directory's first listing or, once it is listed, the attributes that the
 	// page of request lacks.
 	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) (isListed bool, _ error)
+	// VerifyEntries reads the attributes of the unverified files among the limit entries from first on.
+	VerifyEntries(ctx context.Context, first model.Location, limit int) error
 	// CheckRenameSource imports the deletes of the objects that a rename of location would move, as far as it can in bounded time.
 	// It returns the namespace.RenameCommand.UncheckedTime. finishCheck follows a rename whose outcome is known.
 	CheckRenameSource(
@@ -39,6 +41,8 @@ type Syncer interface {
 	CheckSubdirectoryNames(ctx context.Context, directory model.InodeID, prefix string) error
 	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event. It does not block.
 	NoteOpen(location model.Location, isAbsent bool)
+	// NoteFile is NoteOpen for a name that is known to be no directory.
+	NoteFile(location model.Location)
 	// NoteOverdue is NoteOpen or NoteListing for a check that must not wait.
 	NoteOverdue(location model.Location)
 	// NoteListing is NoteOpen for a directory that a host lists.

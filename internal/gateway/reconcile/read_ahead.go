@@ -47,3 +47,14 @@ func (s *Service) readAhead(ctx context.Context, location model.Location) {
 		})
 	}
 }
+
+// VerifyEntries verifies those of the limit entries from first on that need it.
+func (s *Service) VerifyEntries(ctx context.Context, first model.Location, limit int) error {
+	// No name lies between this string and that of first, because UTF-8 has no byte 0xff.
+	predecessor := append([]byte(first.Name), 0xff)
+	predecessor[len(first.Name)-1]--
+	first.Name = string(predecessor)
+	return s.readAheads.Do(ctx, first.Directory, func() error {
+		return s.engine.VerifyFollowingEntries(ctx, first, limit)
+	})
+}

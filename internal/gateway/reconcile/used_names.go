@@ -62,6 +62,18 @@ func (s *Service) NoteOpen(location model.Location, isAbsent bool) {
 	s.usedNames.addName(location, state)
 }
 
+// NoteFile is NoteOpen for a name that is known to be no directory. The check of a listing covers the files of its
+// directory, so a scan costs no request for each of them.
+func (s *Service) NoteFile(location model.Location) {
+	n := &s.usedNames
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	_, isCovered := n.members[model.Location{Directory: location.Directory}]
+	if !isCovered {
+		n.addNameLocked(location, nameFound)
+	}
+}
+
 // NoteOverdue is NoteOpen for a name or a listing whose check another process has lost. It is due at once.
 func (s *Service) NoteOverdue(location model.Location) {
 	s.overdueNames.mutex.Lock()
@@ -77,6 +89,10 @@ func (s *Service) NoteListing(directory model.InodeID) {
 func (n *usedNames) addName(location model.Location, state nameState) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.addNameLocked(location, state)
+}
+
+func (n *usedNames) addNameLocked(location model.Location, state nameState) {
 	if n.appendName(location, state, usedNameDelay) {
 		n.addedCount++
 		unstoredNameGauge.Inc()

@@ -48,10 +48,21 @@ func (e *Entry) getVisibleState() visibleState {
 // recordVisibleChange outdates the read leases of the directory of entry, unless only its
 // synchronization state differs from the stored record.
 func recordVisibleChange(txn *statemachine.Txn, entry *Entry) {
-	if current := entry.getVisibleState(); current != entry.stored || entry.Provisional != nil {
-		entry.stored = current
+	previous := entry.stored
+	entry.stored = entry.getVisibleState()
+	switch {
+	case previous.isCompletedBy(&entry.stored):
+		txn.RecordChange(GetEntryScope(entry.location))
+	case previous != entry.stored || entry.Provisional != nil:
 		recordEntryChange(txn, entry)
 	}
+}
+
+// isCompletedBy reports whether later has the metadata that s lacks. A page says nothing about such a name, so the
+// verification of the entries ahead of a scan does not outdate the page that the scan is using.
+func (s *visibleState) isCompletedBy(later *visibleState) bool {
+	return s.header.NeedsMetadata && !later.header.NeedsMetadata && s.location == later.location &&
+		s.header.State == EntryLive && later.header.State == EntryLive
 }
 
 // recordEntryChange outdates the pages of the entry's directory, and the offer of a lock on its file.
@@ -73,29 +84,37 @@ func ReadPage(view *statemachine.View, origin *Origin, request *protocol.PageReq
 		id = GetDirectoryHint(view, request.Location)
 	}
 	directory, err := openDirectory(view, origin, id)
-	if err != nil || !directory.Listed { // The check that a page schedules would have to list the directory.
-		return nil
+	if err != nil {
+		return &protocol.Page{}
+	}
+	if !directory.Listed { // The check that a page schedules would have to list the directory.
+		return &protocol.Page{IsUnlisted: true}
 	}
 	page := &protocol.Page{Lease: protocol.ReadLease{Directory: id}, IsExhaustive: true, TouchTime: directory.TouchTime}
 	start, remaining := MakeEntryKey(model.Location{Directory: id, Name: cmp.Or(request.Start, "\x00")}), request.Limit
 	view.Scan(start, kv.MakeKey(tableEntry, uint64(id)+1), func(key, value []byte) bool {
-		if page.More = remaining == 0; page.More {
+		location := parseLocationKey(key)
+		if remaining == 0 {
+			page.More, page.Next = true, location.Name
 			return false
 		}
 		remaining--
-		switch entry := DecodeEntry(parseLocationKey(key), value); {
+		switch entry := DecodeEntry(location, value); {
 		case entry.State == EntryHidden:
 		case request.Directory == 0 && entry.IsDirectory() && request.Limit-remaining > maxSubdirectoryIndex:
-			page.More = true
+			page.More, page.Next = true, location.Name
 			return false
 		case entry.State != EntryLive, entry.NeedsMetadata, entry.Provisional != nil: // a lookup may have to wait
 			page.IsExhaustive = false
+			if page.FirstUnverified == "" && entry.IsUnverified() {
+				page.FirstUnverified = location.Name
+			}
 		default:
 			page.Entries = append(page.Entries, makePageEntry(entry))
 		}
 		return true
 	})
-	if len(page.Entries) > 0 || page.IsExhaustive && !page.More {
+	if len(page.Entries) > 0 || page.IsExhaustive && !page.More || request.Limit == 0 {
 		view.Scope = statemachine.Scope(id)
 	}
 	return page

@@ -80,7 +80,7 @@ func TestPageIsFoundByTheCurrentLocationOfItsDirectory(t *testing.T) {
 	request := protocol.PageRequest{Shard: directory.Home(), Location: locate(root, "old"), Start: "b", Limit: 1}
 	expected := []protocol.PageEntry{{Name: "b", Snapshot: model.Snapshot{Stat: h.openFile(locate(directory, "b")).Snapshot.Stat}}}
 	expectedPage := &protocol.Page{
-		Lease: protocol.ReadLease{Directory: directory}, Entries: expected, More: true, IsExhaustive: true,
+		Lease: protocol.ReadLease{Directory: directory}, Entries: expected, More: true, Next: "c", IsExhaustive: true,
 		TouchTime: h.openFile(request.Location).Snapshot.Stat.Attributes.ModifyTime,
 	}
 	require.Equal(t, expectedPage, h.readPage(request))

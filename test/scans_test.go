@@ -1,0 +1,102 @@
+package test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+)
+
+// Each change follows the end of the scanner's lease, or meets it, and has a directory of its own, because a directory
+// gets no lease for a while after one has delayed a change.
+func TestScanSeesEveryChangeThatHasReturned(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(`
+def describe(path):
+    try:
+        stat = os.stat(path)
+        return stat.st_size, stat.st_mode, read_file(path)
+    except FileNotFoundError:
+        return None
+changes = [
+    lambda path: write_file(path, b"longer"), lambda path: os.chmod(path, 0o600), os.unlink,
+    lambda path: os.rename(path, path + "-moved"), lambda path: write_file(path + "-moved", b"new"),
+]
+for index in range(2 * 2 * len(changes)):
+    directory, names = "%d/" % index, ["%02d" % number for number in range(24)]
+    os.mkdir(remote + directory)
+    for name in names:
+        write_file(remote + directory + name, b"old")
+    require_equal(sorted(os.listdir(local + directory)), names)
+    if index & 1:
+        random.shuffle(names)
+    for name in names:
+        os.stat(local + directory + name)
+    time.sleep(0.06 if index & 2 else 0)
+    changed = directory + names[-1]
+    changes[index // 4](remote + changed)
+    for path in (changed, changed + "-moved"):
+        require_equal(describe(local + path), describe(remote + path))`)
+}
+
+func TestTreeWalkSeesChangesOfDirectoriesThatItHasReadAhead(t *testing.T) {
+	f := useSharedCluster(t)
+	f.runPython(`
+names = ["%02d" % number for number in range(24)]
+for name in names:
+    os.makedirs(remote + "tree/" + name)
+    write_file(remote + "tree/" + name + "/old", b"old")
+require_equal(os.listdir(local + "tree"), names)
+for index, name in enumerate(names):
+    is_changed = index % 4 == 3
+    if is_changed:
+        time.sleep(0.06 if index & 4 else 0)
+        os.rename(remote + "tree/" + name + "/old", remote + "tree/" + name + "/new")
+    require_equal(os.listdir(local + "tree/" + name), ["new" if is_changed else "old"])`)
+}
+
+func TestScanHealsLostEventsWithOneCheckForEachDirectory(t *testing.T) {
+	const directoryCount, filesPerDirectory = 4, 150
+	f := startMinimalCluster(t, "--scan-rate=1")
+	putObjects := func(step int, body string) {
+		for index := 0; index < directoryCount*filesPerDirectory; index += step {
+			f.putObject(fmt.Sprint(index/filesPerDirectory, "/", index), body)
+		}
+	}
+	putObjects(1, "x")
+	f.waitForQueuedEvents(0)
+	f.runTool("import", f.directory)
+	f.waitForMeasuredFeed()
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	putObjects(filesPerDirectory/3, "xx")
+	f.setStoreFaults(control.Faults{})
+	previousCount := f.readCounter("duplexfs_name_checks_total")
+	f.waitUntil(func() error {
+		count := len(strings.Fields(f.hosts[0].runScript("find . -type f -size 2c; sleep 1")))
+		if count != 3*directoryCount {
+			return fmt.Errorf("%d files have the size of the lost PUT, expected %d", count, 3*directoryCount)
+		}
+		return nil
+	})
+	// A directory can also count as the last name of a path.
+	require.LessOrEqual(t, f.readCounter("duplexfs_name_checks_total")-previousCount, 2*(directoryCount+2))
+}
+
+func TestScanOfUnverifiedFilesShowsTheirOwnPermissions(t *testing.T) {
+	const keyCount = 700
+	f := startClusterWithoutEagerImports(t, "755")
+	f.importFromEvents(keyCount, func() {
+		for index := range keyCount {
+			if key := fmt.Sprintf("in/%03d", index); index%7 == 0 {
+				f.putObjectWithUserMetadata(key, "body", privateFileMetadata)
+			} else {
+				f.putObject(key, "body")
+			}
+		}
+	})
+	require.Equal(t, "100 -rw-------\n600 -rw-r--r--",
+		f.hosts[0].runScript("ls -l in | grep ^- | cut -c1-10 | LC_ALL=C sort | uniq -c | sed 's/^ *//'"))
+}
