@@ -75,6 +75,7 @@ func (s *Store) runPass(ctx context.Context) (inventoryTime time.Duration, failu
 			result.FileCount += found.fileCount
 			result.ByteCount += found.byteCount
 			result.MissingCount += s.repairChunks(ctx, found.missing, abandoned)
+			s.early.excludeFiles(found.unrecorded)
 			err = s.removeSurplusFiles(ctx, topology, shardID, found.unrecorded, isHolder)
 		}
 		failures = errors.Join(failures, err)

@@ -8,6 +8,8 @@ import "duplexfs.dev/duplexfs/internal/cluster/chunkref"
 type storeRequest struct {
 	Ref  chunkref.Ref
 	Data []byte `msg:",zerocopy"`
+	// IsEarly means that the record of Ref may not have committed yet.
+	IsEarly bool
 }
 
 type loadRequest struct {

@@ -258,14 +258,15 @@ func (z *loadResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
 		return
 	}
 	o = msgp.AppendBytes(o, z.Data)
+	o = msgp.AppendBool(o, z.IsEarly)
 	return
 }
 
@@ -294,6 +295,14 @@ func (z *storeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsEarly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsEarly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -308,6 +317,6 @@ func (z *storeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storeRequest) Msgsize() (s int) {
-	s = 1 + z.Ref.Msgsize() + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + z.Ref.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.BoolSize
 	return
 }

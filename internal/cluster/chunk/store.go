@@ -2,8 +2,8 @@
 //
 // A chunk lives on the replicas of its shard, so it has no placement of its own. Its life:
 //
-//  1. Write commits its record (package chunkref), then stores the bytes on a majority. Bytes
-//     therefore never precede their record, and bytes without a record are garbage.
+//  1. Write commits its record (package chunkref), and stores the bytes on a majority. Bytes
+//     without a record are garbage, unless they have just arrived (early_write.go).
 //  2. Each replica compares its files with its records, and fetches what it lacks. A former replica
 //     keeps a file until every current replica has it.
 //  3. The shard's leader deletes the record once the chunk has been neither referenced nor pinned
@@ -27,6 +27,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -59,6 +60,7 @@ type Store struct {
 	node         *shard.Node
 	files        *fileStore
 	cache        writeCache
+	early        earlyFiles
 	gracePeriod  time.Duration
 	passInterval time.Duration
 
@@ -92,6 +94,7 @@ func Open(node *shard.Node) (*Store, error) {
 	s := &Store{
 		node:         node,
 		files:        files,
+		early:        earlyFiles{startTime: clock.Now(), storeTimes: map[chunkref.Ref]time.Duration{}},
 		gracePeriod:  chunkref.GracePeriod,
 		passInterval: defaultPassInterval,
 		laggingBytes: semaphore.NewWeighted(maxLaggingBytes),
@@ -140,6 +143,9 @@ func (s *Store) countFiles() int {
 func (s *Store) serveStore(ctx context.Context, conn *rpc.Conn, request *storeRequest) (*wire.Empty, error) {
 	if err := request.Ref.Validate(s.node.ShardCount()); err != nil {
 		return nil, err
+	}
+	if request.IsEarly {
+		s.early.addFile(request.Ref)
 	}
 	return nil, s.writeLocal(ctx, request.Ref, request.Data, conn.IsLocal())
 }

@@ -27,23 +27,51 @@ func (s *Store) WriteHeld(ctx context.Context, shardID statemachine.ShardID, dat
 	if err := ref.Validate(s.node.ShardCount()); err != nil {
 		return chunkref.Ref{}, err
 	}
-	rand.Read(ref.ID[:])
-	refs := []chunkref.Ref{ref}
-	if _, err := chunkref.CreateHeld.Call(ctx, s.node, shardID, &chunkref.HoldRequest{Held: refs, Holder: holder}); err != nil {
-		return chunkref.Ref{}, err
+	record := newRecordRequest(ref, holder)
+	copyCount, isKept, err := 0, false, error(nil)
+	if holder != 0 {
+		copyCount, isKept, err = s.writeEarly(ctx, record, data)
+		if err == nil && !isKept {
+			s.releaseHold(ctx, record)
+			record = newRecordRequest(ref, holder)
+		}
 	}
-	copyCount, err := s.replicate(ctx, &storeRequest{ref, data})
+	if err == nil && !isKept {
+		copyCount, err = s.writeAfterRecord(ctx, record, data)
+	}
 	if err == nil && copyCount == 1 && holder != 0 {
 		// The removal of a node waits for a held chunk only after a hold has marked it as written.
-		_, err = chunkref.ChangeHolds.Call(ctx, s.node, shardID, &chunkref.HoldRequest{Held: refs, Holder: holder})
+		_, err = chunkref.ChangeHolds.Call(ctx, s.node, shardID, record)
 	}
 	if err != nil {
-		releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), queryTimeout)
-		defer cancel()
-		_ = s.ChangeHolds(releaseContext, holder, nil, refs) // otherwise the hold expires
+		s.releaseHold(ctx, record)
 		return chunkref.Ref{}, err
 	}
-	return ref, nil
+	return record.Held[0], nil
+}
+
+// newRecordRequest describes ref under a new id.
+func newRecordRequest(ref chunkref.Ref, holder uint64) *chunkref.HoldRequest {
+	rand.Read(ref.ID[:])
+	return &chunkref.HoldRequest{Held: []chunkref.Ref{ref}, Holder: holder}
+}
+
+// writeAfterRecord commits record, and then stores data as its chunk.
+func (s *Store) writeAfterRecord(
+	ctx context.Context, record *chunkref.HoldRequest, data []byte,
+) (copyCount int, err error) {
+	_, err = chunkref.CreateHeld.Call(ctx, s.node, record.Held[0].Shard, record)
+	if err != nil {
+		return 0, err
+	}
+	return s.replicate(ctx, &storeRequest{Ref: record.Held[0], Data: data})
+}
+
+// releaseHold gives up the chunk of record. After an error the hold expires.
+func (s *Store) releaseHold(ctx context.Context, record *chunkref.HoldRequest) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), queryTimeout)
+	defer cancel()
+	_ = s.ChangeHolds(ctx, record.Holder, nil, record.Held)
 }
 
 type replicaState uint8

@@ -22,8 +22,7 @@ const (
 
 // The operations that package chunk calls.
 var (
-	// Create adds an unreferenced record. It precedes the first write of the chunk's bytes, so bytes
-	// without a record are garbage.
+	// Create adds an unreferenced record. Bytes that stay without a record are garbage.
 	Create = statemachine.NewCommand[Ref, wire.Empty](100, "chunk.create")
 	// Collect deletes unreferenced records that are not held. It fails with status.Stale while a retain message that
 	// its barrier counts is undelivered.
