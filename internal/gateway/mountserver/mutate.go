@@ -69,7 +69,8 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 	streak := c.streaks.getStreak(id.Epoch)
 	streak.beginCall()
 	defer streak.endCall()
-	m.isUrgent = streak.countMutation() || c.delaysLockWaiter(m)
+	isAlone := c.loneHost.recordMutation(id.Epoch)
+	m.isUrgent = streak.countMutation() || isAlone || c.delaysLockWaiter(m)
 	for {
 		result, err := namespace.FollowRenames(ctx, origin, location, func(statemachine.ShardID) (*namespace.Result, error) {
 			return c.proposeMutation(ctx, m)

@@ -71,6 +71,7 @@ type Server struct {
 	calls       callGate
 	earlyChecks earlyCheckTable
 	streaks     streakTable
+	loneHost    loneHostDetector
 	throttle    *load.Throttle
 }
 

@@ -19,6 +19,8 @@ const (
 	// maxDelayedStreak is the number of consecutive mutations of one host that may be delayed.
 	maxDelayedStreak = 8
 	streakIndexBits  = 12
+	// A host is alone if no other has sent this gateway a mutation for loneDuration. Nothing could share its round.
+	loneDuration = 200 * time.Millisecond
 )
 
 // streakTable has the streak of each lease, by its hash. A collision only makes more mutations urgent.
@@ -53,6 +55,22 @@ func (s *mutationStreak) endCall() {
 // countMutation follows beginCall, and reports whether the streak is too long for a delay.
 func (s *mutationStreak) countMutation() (isUrgent bool) {
 	return s.length.Load() > maxDelayedStreak || s.length.Add(1) > maxDelayedStreak
+}
+
+// loneHostDetector follows which leases send mutations. A race only makes one of them urgent, or delays it.
+type loneHostDetector struct {
+	epoch atomic.Uint64
+	// switchTime is the clock.Now() at which a mutation last followed that of another lease.
+	switchTime atomic.Int64
+}
+
+// recordMutation reports whether the host with epoch is alone.
+func (d *loneHostDetector) recordMutation(epoch model.LeaseEpoch) (isAlone bool) {
+	now := clock.Now()
+	if d.epoch.Swap(uint64(epoch)) != uint64(epoch) {
+		d.switchTime.Store(int64(now))
+	}
+	return now-time.Duration(d.switchTime.Load()) > loneDuration
 }
 
 // delaysLockWaiter reports whether a waiter for a lock cannot proceed before the command of m has committed.
