@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"time"
 
@@ -30,6 +31,11 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 		if !command.Flags().Changed("size-divisor") {
 			config.SizeDivisor = cmp.Or(info.BaseLayer.SizeDivisor, config.SizeDivisor)
 		}
+		// Pinning saves a third of the CPU time of mounts and generator, but one core could not carry a busy mount.
+		// See journal/decisions/pinned-hosts.md.
+		if !command.Flags().Changed("pin-hosts") {
+			config.PinsHosts = config.PinnedCoreCount > 0 || len(info.Mounts) > 2*runtime.NumCPU()
+		}
 		if startAt != 0 {
 			config.StartTime = time.Unix(startAt, 0)
 		}
@@ -50,10 +56,9 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 	flags.IntVar(&config.DocumentSetCount, "document-sets", 1, "divide the documents and the load into this many sets, each with its own popularity ranking")
 	flags.BoolVar(&config.HasUniformKeys, "uniform-keys", false, "draw documents uniformly instead of by Zipf")
 	flags.BoolVar(&config.HasHostAffinity, "host-affinity", false, "keep each host in one claim for about 30 actions")
-	// Pinning saves about a tenth of the CPU time of mounts and generator. It is off because a pinned mount waits while
-	// other cores are idle, so use it on a saturated machine. See journal/decisions/generator-cpu.md.
-	flags.BoolVar(&config.PinsHosts, "pin-hosts", false, "run each mount, and the calls of its host, on one core")
-	flags.IntVar(&config.PinnedCoreCount, "pinned-cores", 0, "with --pin-hosts: use only this many cores (default all)")
+	flags.BoolVar(&config.PinsHosts, "pin-hosts", false,
+		"run each mount, and the calls of its host, on one core (default true with over 2 mounts per core)")
+	flags.IntVar(&config.PinnedCoreCount, "pinned-cores", 0, "number of cores that pinned hosts share (default 7 in 16)")
 	flags.BoolVar(&config.Sparse, "sparse", false, "prepare only the documents that the schedule uses; implied without enough --seed-objects")
 	flags.BoolVar(&config.SkipPreparation, "skip-preparation", false, "do not list the directories first, because an earlier run has")
 	flags.IntVar(&config.GeneratorCount, "generators", 1, "number of processes that share the load, each with its own mounts")
@@ -73,6 +78,9 @@ func init() {
 	var inProcessHostCount int
 	target := addClaimsBenchmark(command, func(ctx context.Context, config claims.Config) (any, error) {
 		config.InProcessHostCount = inProcessHostCount
+		if inProcessHostCount != 0 && !command.Flags().Changed("pin-hosts") {
+			config.PinsHosts = false
+		}
 		results, err := claims.Run(ctx, config)
 		if err != nil {
 			return nil, err

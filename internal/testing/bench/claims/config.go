@@ -76,7 +76,7 @@ type Config struct {
 	OwnsProcess bool
 	// PinsHosts runs each mount, and the calls of its host, on one core during the load.
 	PinsHosts bool
-	// PinnedCoreCount, if not 0, is the number of cores that those share.
+	// PinnedCoreCount is the number of cores that those share. 0 selects pinnedShare of the cores.
 	PinnedCoreCount int
 	// ProfileDirectory, if set, receives the files of bench.RecordProfiles.
 	ProfileDirectory string

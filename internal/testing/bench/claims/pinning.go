@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"duplexfs.dev/duplexfs/internal/testing/bench"
 )
 
-// pinMounts assigns the mounts to the available cores in turn, if Config.PinsHosts is set. It returns those cores.
+// pinnedShare is the default share of the cores for pinned hosts, and about their share of a run's CPU time.
+const pinnedShare = 7.0 / 16
+
+// pinMounts assigns the mounts to the last of the available cores in turn, if Config.PinsHosts is set.
+// It returns those cores.
 func (g *generator) pinMounts() (cores []int, err error) {
 	if !g.config.PinsHosts {
 		return nil, nil
@@ -20,7 +25,7 @@ func (g *generator) pinMounts() (cores []int, err error) {
 	if g.config.PinnedCoreCount > len(cores) {
 		return nil, fmt.Errorf("the pinned core count is %d, expected at most %d", g.config.PinnedCoreCount, len(cores))
 	}
-	cores = cores[len(cores)-cmp.Or(g.config.PinnedCoreCount, len(cores)):]
+	cores = cores[len(cores)-cmp.Or(g.config.PinnedCoreCount, int(math.Ceil(pinnedShare*float64(len(cores))))):]
 	for index, mount := range g.config.Cluster.Mounts {
 		err = bench.SetProcessCores(mount.PID, cores[index%len(cores):][:1])
 		if err != nil {
