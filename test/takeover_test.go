@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -265,10 +266,11 @@ func TestTakeoverThatIsKilledLosesNoSavedByte(t *testing.T) {
 	}
 }
 
-func TestProgramsSeeNoErrorDuringRepeatedTakeovers(t *testing.T) {
-	f := startTakeoverCluster(t)
+// runProgramsDuring calls action while three programs on host 0 and one on host 1 lock, edit, append and rename through
+// descriptors that they keep open. It requires that none gets an error, and that no change is lost.
+func (f *fixture) runProgramsDuring(action func()) {
 	f.hosts[0].runScript("printf %08d 0 > counter; touch log")
-	stopPath := filepath.Join(t.TempDir(), "stop")
+	stopPath := filepath.Join(f.t.TempDir(), "stop")
 	program := formatPython(fmt.Sprintf(`
 counter, log, count = os.open("counter", os.O_RDWR), os.open("log", os.O_WRONLY | os.O_APPEND), 0
 while not os.path.exists("%s"):
@@ -280,24 +282,33 @@ while not os.path.exists("%s"):
     with open(name + ".tmp", "w") as file: file.write(str(count))
     os.rename(name + ".tmp", name)
     assert open(name).read() == str(count)
+    time.sleep(0.005)
 os.close(log)
 print(count)`, stopPath))
 	var programs sync.WaitGroup
 	outputs, errs := make([]string, 4), make([]error, 4)
 	for index := range outputs {
-		programs.Go(func() { outputs[index], errs[index] = f.hosts[index/3].tryScript(program) })
+		host := f.startProcess(index / 3)
+		host.scriptTimeout = 10 * time.Minute
+		programs.Go(func() { outputs[index], errs[index] = host.tryScript(program) })
 	}
-	for range 20 {
-		f.takeOver()
-	}
-	require.NoError(t, os.WriteFile(stopPath, nil, 0o600))
+	f.waitForOutput(f.hosts[1], "ls | grep -c '^doc[0-9]*$'", "4")
+	action()
+	require.NoError(f.t, os.WriteFile(stopPath, nil, 0o600))
 	programs.Wait()
-	require.NoError(t, errors.Join(errs...))
+	require.NoError(f.t, errors.Join(errs...))
 	total := f.hosts[1].runScript("echo $((" + strings.Join(outputs, "+") + "))")
-	require.Equal(t, total, f.hosts[1].runScript("echo $((10#$(cat counter)))"))
-	require.Equal(t, total, f.hosts[1].runScript("wc -c < log"))
-	require.NotContains(t, f.hosts[1].runScript("ls"), "conflict")
-	if testing.Verbose() {
-		t.Log(total, f.hosts[1].runScript("grep -E 'transferred|busy' "+f.cluster.Hosts[0].LogPath+" | cut -c 20-"))
-	}
+	require.Equal(f.t, total, f.hosts[1].runScript("echo $((10#$(cat counter)))"))
+	require.Equal(f.t, total, f.hosts[1].runScript("wc -c < log"))
+	f.waitForObject("counter", fmt.Sprintf("%08s", total))
+	require.NotContains(f.t, f.hosts[1].runScript("ls"), "conflict")
+}
+
+func TestProgramsSeeNoErrorDuringRepeatedTakeovers(t *testing.T) {
+	f := startTakeoverCluster(t)
+	f.runProgramsDuring(func() {
+		for range 20 {
+			f.takeOver()
+		}
+	})
 }

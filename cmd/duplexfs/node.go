@@ -60,6 +60,13 @@ func init() {
 		Example: "  duplexfs node vouch 2",
 		Args:    cobra.ExactArgs(1),
 	})
+	addSystemCommand(group, operationTimeout, requireAdminRole(finalizeUpgrade), &cobra.Command{
+		Use:   "finalize",
+		Short: "Start the new formats once every gateway is upgraded",
+		Long: "Upgraded gateways keep to the previous cluster version, so each can be rolled back, until this command.\n" +
+			"It needs every gateway to be running the new release, and cannot be undone.",
+		Example: "  duplexfs node finalize",
+	})
 	addSystemCommand(group, noTimeout, setReplicaCount, &cobra.Command{
 		Use: "set-replicas COUNT", Short: "Change the number of replicas of every shard", Example: "  duplexfs node set-replicas 7", Args: cobra.ExactArgs(1),
 	})
@@ -67,6 +74,14 @@ func init() {
 
 func listNodes(ctx context.Context, call systemCall) error {
 	return printOverview(call, shard.FetchOverview(ctx, call.client.Router))
+}
+
+func finalizeUpgrade(ctx context.Context, call systemCall) error {
+	err := call.client.FinalizeUpgrade(ctx)
+	if err != nil {
+		return err
+	}
+	return listNodes(ctx, call)
 }
 
 func printOverview(call systemCall, overview *shard.Overview) error {
@@ -77,6 +92,7 @@ func printOverview(call systemCall, overview *shard.Overview) error {
 				node.ID, node.Address, node.Zone, node.State, node.Health, node.ReplicaCount, node.LeaderCount, node.FormatVersion())
 		}
 		fmt.Fprintf(output, "%d of %d shards are healthy. Replicas per shard: %d.\n", overview.ShardCount-overview.UnhealthyCount, overview.ShardCount, overview.ReplicaCount)
+		fmt.Fprintf(output, "Cluster version: %s.\n", overview.FormatClusterVersion())
 		for _, problem := range overview.Problems {
 			fmt.Fprintln(output, "Problem:", problem)
 		}

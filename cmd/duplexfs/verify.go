@@ -71,12 +71,17 @@ Faults:
 	flags.DurationVar(&options.FaultInterval, "fault-interval", 10*time.Second, "mean time between two faults of one domain")
 	flags.IntVar(&options.Cluster.Gateways, "gateways", 0, "number of gateways (default: 3, 5, 7 or 9, by seed)")
 	flags.StringVar(&options.Cluster.Binary, "binary", "", "duplexfs executable of the cluster, to check another version (default: this one)")
+	flags.StringVar(&options.UpgradeBinary, "upgrade-binary", "",
+		"duplexfs executable to which the cluster is upgraded under load, with a rollback on the way")
 	flags.DurationVar(&options.Cluster.RoundTrip, "round-trip", 0, "delay of each round trip between a mount and a gateway, and between gateways")
 	flags.IntVar(&options.Cluster.Stores, "stores", 3, "number of store nodes")
 	flags.IntVar(&options.Cluster.Hosts, "hosts", 3, "number of mounts")
 	flags.StringArrayVar(&options.Cluster.GatewayArgs, "gateway-arg", nil, "extra argument for each gateway (repeatable)")
 	flags.StringArrayVar(&options.Cluster.MountArgs, "mount-arg", nil, "extra argument for each mount (repeatable)")
-	for _, name := range []string{"binary", "round-trip", "gateway-arg", "mount-arg", "faults", "fault-interval", "gateways", "stores", "hosts"} {
+	for _, name := range []string{
+		"binary", "upgrade-binary", "round-trip", "gateway-arg", "mount-arg", "faults", "fault-interval", "gateways",
+		"stores", "hosts",
+	} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	command.AddCommand(&cobra.Command{
@@ -86,6 +91,15 @@ Faults:
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return testbuild.BuildPackage(command.Context(), "duplexfs.dev/duplexfs/cmd/duplexfs", args[0])
+		},
+	})
+	command.AddCommand(&cobra.Command{
+		Use:     "build-next OUTPUT",
+		Short:   "Build, in a source checkout, an executable with the next cluster version and changed records",
+		Example: "  go run ./cmd/duplexfs verify build-next duplexfs-next\n  duplexfs verify --upgrade-binary ./duplexfs-next",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return testbuild.BuildNextVersion(command.Context(), args[0])
 		},
 	})
 	rootCommand.AddCommand(command)

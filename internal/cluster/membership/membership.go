@@ -99,6 +99,7 @@ func forceTopology(txn *statemachine.Txn, forced *Topology) (*Topology, error) {
 	for _, revocation := range current.Revocations {
 		forced.AddRevocation(revocation)
 	}
+	forced.ClusterVersion = max(forced.ClusterVersion, current.ClusterVersion)
 	forced.Version = max(forced.Version, current.Version) + versionGap
 	storeTopology(txn, forced)
 	return forced, nil

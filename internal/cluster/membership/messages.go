@@ -31,6 +31,8 @@ type Topology struct {
 	Revocations []Revocation
 	// Scope names what the cluster serves, such as a bucket. A node with another scope does not start.
 	Scope string
+	// ClusterVersion is read by GetClusterVersion. It never decreases.
+	ClusterVersion int
 }
 
 // Member is one node.

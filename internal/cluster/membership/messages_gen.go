@@ -525,8 +525,8 @@ func (z Revocation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendInt(o, z.ReplicaCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -553,6 +553,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Revocations[za0003].NotAfter)
 	}
 	o = msgp.AppendString(o, z.Scope)
+	o = msgp.AppendInt(o, z.ClusterVersion)
 	return
 }
 
@@ -678,6 +679,14 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClusterVersion, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -704,7 +713,7 @@ func (z *Topology) Msgsize() (s int) {
 	for za0003 := range z.Revocations {
 		s += 1 + msgp.StringPrefixSize + len(z.Revocations[za0003].Serial) + msgp.Int64Size
 	}
-	s += msgp.StringPrefixSize + len(z.Scope)
+	s += msgp.StringPrefixSize + len(z.Scope) + msgp.IntSize
 	return
 }
 

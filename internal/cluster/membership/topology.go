@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
@@ -32,6 +33,9 @@ func (m *Member) RankFaults() int {
 
 // ShardCount returns the number of data shards.
 func (t *Topology) ShardCount() int { return max(len(t.Shards)-1, 0) }
+
+// GetClusterVersion returns the version in which the nodes act. A cluster from before version.FirstRolling has none.
+func (t *Topology) GetClusterVersion() int { return max(t.ClusterVersion, version.FirstRolling) }
 
 // Clone returns a deep copy that the caller may modify.
 func (t *Topology) Clone() *Topology { return kv.DecodeRecord[Topology](wire.Encode(t)) }

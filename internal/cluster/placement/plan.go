@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 // maxIncomingMigrations limits the replicas that one node receives at a time for balance. Repair is not limited.
@@ -15,7 +16,7 @@ const maxIncomingMigrations = 8
 // NewLayout returns the version 0 Topology of a new cluster. Each shard lives on consecutive
 // members, so each node exchanges Raft heartbeats with few others.
 func NewLayout(members []membership.Member, shardCount, replicaCount int) *membership.Topology {
-	layout := &membership.Topology{ReplicaCount: replicaCount}
+	layout := &membership.Topology{ReplicaCount: replicaCount, ClusterVersion: version.Cluster}
 	for _, member := range members {
 		layout.AddMember(member)
 	}

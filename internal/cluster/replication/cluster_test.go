@@ -166,7 +166,7 @@ func (c *testCluster) startNodes(ids ...NodeID) {
 			StateMachine:   machine,
 			segmentBytes:   16 << 10,
 			OverlayBytes:   32 << 10,
-			clusterVersion: version.Cluster + node.upgradeCount,
+			clusterVersion: version.FirstRolling + node.upgradeCount,
 		})
 		require.NoError(c.t, err)
 		node.running.Store(&runningNode{runtime, machine})

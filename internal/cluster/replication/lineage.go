@@ -6,7 +6,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// A new cluster version may change the effects of commands, so replicas that replay one log from
+// Commands from before version.FirstRolling can have other effects now, so replicas that replay one log from
 // different checkpoints can reach different states. A lineage names the replicas whose states agree:
 //
 //  1. A replica that opens the state of an earlier version starts a lineage of its own.

@@ -76,7 +76,7 @@ type Config struct {
 
 	// Tests lower segmentBytes to force log truncation.
 	segmentBytes int
-	// clusterVersion is version.Cluster, except in tests of upgrades.
+	// clusterVersion is version.FirstRolling, except in tests of upgrades. Later versions need no new lineage.
 	clusterVersion uint32
 }
 
@@ -133,7 +133,7 @@ func Open(config Config) (*Runtime, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, 64<<20)
 	config.segmentBytes = cmp.Or(config.segmentBytes, 16<<20)
 	config.OverlayBytes = cmp.Or(config.OverlayBytes, 32<<20)
-	config.clusterVersion = cmp.Or(config.clusterVersion, version.Cluster)
+	config.clusterVersion = cmp.Or(config.clusterVersion, version.FirstRolling)
 	ctx, cancel := context.WithCancel(context.Background())
 	storage, recovered, err := openStorage(ctx, config)
 	if err != nil {

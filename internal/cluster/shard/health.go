@@ -118,7 +118,10 @@ func (n *Node) serveCheckHealth(ctx context.Context, _ *rpc.Conn, request *healt
 	if request.IsDataOnly {
 		return &nodeHealth{Problems: n.listMissingData(ctx, request.Leaders, true)}, nil
 	}
-	return &nodeHealth{version.Software, version.Cluster, n.listProblems(ctx, request)}, nil
+	return &nodeHealth{
+		SoftwareVersion: version.Software, ClusterVersion: version.Cluster, Problems: n.listProblems(ctx, request),
+		ActiveVersion: version.GetActive(), Hosts: n.listHosts(),
+	}, nil
 }
 
 func (n *Node) serveVouch(_ context.Context, conn *rpc.Conn, _ *wire.Empty) (*wire.Empty, error) {

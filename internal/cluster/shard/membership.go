@@ -65,7 +65,7 @@ func (n *Node) followTopology(ctx context.Context, initial *membership.Topology)
 		if topology.ShardCount() != initial.ShardCount() {
 			return fmt.Errorf("--shards is %d, but the cluster has %d shards", initial.ShardCount(), topology.ShardCount())
 		}
-		if err := n.config.checkScope(topology); err != nil {
+		if err := n.acceptTopology(topology); err != nil {
 			return err
 		}
 		select {

@@ -8,6 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple addressedDelivery deliverRequest executeRequest executeResponse nodeRecord healthRequest nodeHealth
+//msgp:vartuple HostOverview
 //msgp:replace membership.NodeID with:uint64
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace statemachine.OperationID with:uint16
@@ -47,4 +48,14 @@ type nodeHealth struct {
 	SoftwareVersion string
 	ClusterVersion  int
 	Problems        []string
+	// ActiveVersion is version.GetActive.
+	ActiveVersion int
+	Hosts         []HostOverview
+}
+
+// HostOverview describes the build of one or more mounts of a connected host.
+type HostOverview struct {
+	Name            string `json:"name"`
+	SoftwareVersion string `json:"release"`
+	ClusterVersion  int    `json:"cluster_version"`
 }

@@ -10,6 +10,68 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z HostOverview) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendString(o, z.SoftwareVersion)
+	o = msgp.AppendInt(o, z.ClusterVersion)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HostOverview) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SoftwareVersion, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SoftwareVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClusterVersion, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z HostOverview) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *addressedDelivery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -393,13 +455,22 @@ func (z *healthRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeHealth) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.SoftwareVersion)
 	o = msgp.AppendInt(o, z.ClusterVersion)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Problems)))
 	for za0001 := range z.Problems {
 		o = msgp.AppendString(o, z.Problems[za0001])
+	}
+	o = msgp.AppendInt(o, z.ActiveVersion)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hosts)))
+	for za0002 := range z.Hosts {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Hosts[za0002].Name)
+		o = msgp.AppendString(o, z.Hosts[za0002].SoftwareVersion)
+		o = msgp.AppendInt(o, z.Hosts[za0002].ClusterVersion)
 	}
 	return
 }
@@ -450,6 +521,69 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ActiveVersion, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ActiveVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hosts")
+			return
+		}
+		if cap(z.Hosts) >= int(zb0003) {
+			z.Hosts = (z.Hosts)[:zb0003]
+		} else {
+			z.Hosts = make([]HostOverview, zb0003)
+		}
+		for za0002 := range z.Hosts {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hosts", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				z.Hosts[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hosts", za0002, "Name")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Hosts[za0002].SoftwareVersion, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hosts", za0002, "SoftwareVersion")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Hosts[za0002].ClusterVersion, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hosts", za0002, "ClusterVersion")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -467,6 +601,10 @@ func (z *nodeHealth) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.IntSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Problems {
 		s += msgp.StringPrefixSize + len(z.Problems[za0001])
+	}
+	s += msgp.IntSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Hosts {
+		s += 1 + msgp.StringPrefixSize + len(z.Hosts[za0002].Name) + msgp.StringPrefixSize + len(z.Hosts[za0002].SoftwareVersion) + msgp.IntSize
 	}
 	return
 }

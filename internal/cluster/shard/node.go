@@ -93,7 +93,7 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 		return nil, errors.Join(fmt.Errorf("--listen: %w", err), n.fs.Close())
 	}
 	if err = n.initializeRouter(ctx); err == nil {
-		err = config.checkScope(n.router.Topology())
+		err = n.acceptTopology(n.router.Topology())
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.Close())

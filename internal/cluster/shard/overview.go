@@ -32,6 +32,9 @@ type Overview struct {
 	UnhealthyCount int `json:"unhealthy_shards"`
 	// ReplicaCount is the target, or the voter count of the shard that is furthest below it.
 	ReplicaCount int `json:"replicas_per_shard"`
+	// ClusterVersion is the one in which the nodes act.
+	ClusterVersion int            `json:"cluster_version"`
+	Hosts          []HostOverview `json:"connected_hosts"`
 	// HasCutLink is set if Problems names two running nodes that cannot connect.
 	HasCutLink bool `json:"-"`
 }
@@ -50,6 +53,7 @@ type NodeOverview struct {
 	// SoftwareVersion and ClusterVersion are absent if the node does not answer.
 	SoftwareVersion string `json:"release,omitempty"`
 	ClusterVersion  int    `json:"cluster_version,omitempty"`
+	activeVersion   int
 	// IsStorageStalled is set if Overview.Problems says that the node's disk is blocked.
 	IsStorageStalled bool `json:"-"`
 	// HasExpiredCertificate is set if the node runs, and either end of the connection to it finds the other's certificate expired.
@@ -71,6 +75,8 @@ func FetchOverview(ctx context.Context, router *membership.Router) *Overview {
 	overview := &Overview{
 		IsHealthy:      true,
 		Problems:       []string{},
+		ClusterVersion: topology.GetClusterVersion(),
+		Hosts:          []HostOverview{},
 		ShardCount:     len(topology.Shards),
 		UnhealthyCount: countUnhealthyShards(topology, leaders),
 		ReplicaCount:   topology.GetTargetReplicaCount(),
@@ -114,6 +120,7 @@ func (o *Overview) addReachableNode(node NodeOverview, member *membership.Member
 	}
 	node.Health, node.LeaderCount = "up", len(report.Shards)
 	node.SoftwareVersion, node.ClusterVersion = health.SoftwareVersion, health.ClusterVersion
+	node.activeVersion, o.Hosts = health.ActiveVersion, sortHosts(append(o.Hosts, health.Hosts...))
 	node.IsStorageStalled = slices.Contains(health.Problems, errStorageStalled.Error())
 	if report.IsImpaired || report.IsDegraded || member.IsImpaired {
 		node.Health = "impaired"

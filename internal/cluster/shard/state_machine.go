@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -28,7 +29,7 @@ var defectCount = promauto.NewCounter(prometheus.CounterOpts{
 })
 
 func encodeCommand(id statemachine.OperationID, shardCount int, request wire.Message) []byte {
-	command := append(make([]byte, 0, commandHeaderBytes+request.Msgsize()), version.Cluster)
+	command := append(make([]byte, 0, commandHeaderBytes+request.Msgsize()), byte(version.GetActive()))
 	command = binary.BigEndian.AppendUint16(command, uint16(id))
 	command = binary.BigEndian.AppendUint16(command, uint16(shardCount))
 	command = binary.BigEndian.AppendUint64(command, uint64(time.Now().UnixNano()))
@@ -59,6 +60,9 @@ func (m *stateMachine) Apply(state kv.Txn, position replication.Position, comman
 }
 
 func (m *stateMachine) runEncodedCommand(state kv.Txn, position replication.Position, command []byte) *applyResult {
+	if command[0] > version.Cluster { // This node was rolled back while the upgrade was being finalized.
+		panic(fmt.Sprintf("a command has cluster version %d, and this build has version %d", command[0], version.Cluster))
+	}
 	id := statemachine.OperationID(binary.BigEndian.Uint16(command[1:]))
 	result := &applyResult{txn: m.config.Registry.NewTxn(state, statemachine.LogPosition{
 		Shard:          position.Group,

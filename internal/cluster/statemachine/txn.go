@@ -33,9 +33,10 @@ type LogPosition struct {
 	Time int64
 	// Uptime is the proposer's boot clock in nanoseconds. It is comparable only within one Term.
 	Uptime int64
-	// ClusterVersion is the proposer's version.Cluster, which is lower in a log replayed after an upgrade.
-	// Such a command must allocate the same ids and send as many messages to each other shard as it did
-	// then, because later entries and the logs of other shards refer to them by number.
+	// ClusterVersion is the proposer's version.GetActive. A command must have exactly the effects of that version,
+	// because a replica can have that build. For a few seconds after a finalization, both versions alternate.
+	// Below version.FirstRolling it must only allocate the same ids and send as many messages to each other shard,
+	// because later entries and the logs of other shards refer to them by number.
 	ClusterVersion int
 }
 

@@ -60,16 +60,19 @@ func (s *Status) Print(output io.Writer) {
 		fmt.Fprintf(output, "To do:\t%s\n", action)
 	}
 	fmt.Fprintf(output, "Shards:\t%d of %d healthy, %d replicas each\n", s.ShardCount-s.UnhealthyCount, s.ShardCount, s.ReplicaCount)
+	fmt.Fprintf(output, "Cluster version:\t%s\n", s.FormatClusterVersion())
 	fmt.Fprintf(output, "Hosts:\t%s\n", s.FormatFigure("%d", s.HostCount))
 	fmt.Fprintf(output, "Import:\t%s, backlog %s\n", importLag, s.FormatFigure("%d", s.ImportBacklog))
 	fmt.Fprintf(output, "Export:\tlag %s, backlog %s\n", s.FormatFigure("%.1f s", s.ExportLagSeconds), s.FormatFigure("%d", s.ExportBacklog))
 	fmt.Fprintf(output, "Moves:\tbacklog %s\n", s.FormatFigure("%d", s.MoveBacklog))
 	fmt.Fprintf(output, "Retained copies:\t%s\n", s.FormatFigure("%s", formatRetention(&s.RetainedCopies)))
 	fmt.Fprintf(output, "Chunks:\t%s on all gateways\n", humanize.IBytes(s.ChunkBytes))
-	fmt.Fprintln(output, "\nGATEWAY\tADDRESS\tSTATE\tHEALTH\tLEADERS")
+	fmt.Fprintln(output, "\nGATEWAY\tADDRESS\tSTATE\tHEALTH\tLEADERS\tVERSION")
 	for _, node := range s.Nodes {
-		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\n", node.ID, node.Address, node.State, node.Health, node.LeaderCount)
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%s\n",
+			node.ID, node.Address, node.State, node.Health, node.LeaderCount, node.FormatVersion())
 	}
+	s.printHostVersions(output)
 	if len(s.Moves) > 0 {
 		fmt.Fprintln(output, "\nMOVING TO\tQUEUED UP TO")
 	}

@@ -6,32 +6,29 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/status"
-	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 const (
 	handshakeTimeout = 10 * time.Second
 	// connectTimeout ends a dial before the backoff of TCP would delay the contact with a restarted node.
 	connectTimeout = 2 * time.Second
-	maxHelloBytes  = 4096
 )
 
 // Dial connects to the node at address and serves its calls with mux. It fails with
 // status.PermissionDenied if either end refuses the other's certificate, status.Unsupported for
-// another cluster version, and otherwise status.Unavailable.
+// an incompatible cluster version, and otherwise status.Unavailable.
 func Dial(ctx context.Context, address string, credentials *pki.Credentials, mux *Mux) (*Conn, error) {
 	return DialConfig(ctx, address, credentials.ClientConfig(), credentials.Identity().Role, mux)
 }
 
 // DialConfig is Dial with an explicit TLS configuration, under which the server sees role.
 func DialConfig(ctx context.Context, address string, config *tls.Config, role pki.Role, mux *Mux) (*Conn, error) {
-	conn, err := dialServer(ctx, address, config, kindHello, mux)
+	conn, err := dialServer(ctx, address, config, role, kindHello, mux)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +39,9 @@ func DialConfig(ctx context.Context, address string, config *tls.Config, role pk
 	return conn, nil
 }
 
-func dialServer(ctx context.Context, address string, config *tls.Config, kind frameKind, mux *Mux) (*Conn, error) {
+func dialServer(
+	ctx context.Context, address string, config *tls.Config, role pki.Role, kind frameKind, mux *Mux,
+) (*Conn, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "address %q is not of the form host:port", address)
 	}
@@ -55,9 +54,9 @@ func dialServer(ctx context.Context, address string, config *tls.Config, kind fr
 	stopWatching := context.AfterFunc(ctx, func() { tcpConn.Close() })
 	conn, err := performHandshake(tcpConn.(*net.TCPConn), tls.Client, config, mux)
 	if err == nil {
-		err = writeHello(conn.tls, kind)
+		err = writeHello(conn.tls, kind, role)
 		// A refusal by the server is more informative than the failed write that it causes.
-		if _, readErr := readHello(conn.tls); readErr != nil {
+		if _, readErr := readHello(conn.tls, role); readErr != nil {
 			err = readErr
 		}
 	}
@@ -125,31 +124,4 @@ func performHandshake(tcpConn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tl
 	}
 	conn.limits = getPeerLimits(conn.identity.Role)
 	return conn, nil
-}
-
-func writeHello(destination io.Writer, kind frameKind) error {
-	_, err := destination.Write(appendFrame(nil, frameHeader{kind: kind, method: version.Cluster}, nil))
-	return err
-}
-
-// readHello reads the peer's first frame. A client learns from it whether the server accepted its
-// certificate, which the TLS 1.3 handshake does not report.
-func readHello(source io.Reader) (frameKind, error) {
-	var encoded [headerBytes]byte
-	if _, err := io.ReadFull(source, encoded[:]); err != nil {
-		return 0, err
-	}
-	header := parseHeader(&encoded)
-	payload := make([]byte, min(header.length, maxHelloBytes))
-	if _, err := io.ReadFull(source, payload); err != nil {
-		return 0, err
-	}
-	if header.kind == kindError {
-		return 0, decodeError(payload)
-	}
-	if (header.kind != kindHello && header.kind != kindStream) || header.method != version.Cluster {
-		return 0, status.Errorf(status.Unsupported, "cluster version %d cannot connect to cluster version %d: run one release on all gateways and hosts",
-			header.method, version.Cluster)
-	}
-	return header.kind, nil
 }

@@ -34,7 +34,7 @@ type Server struct {
 	ServeStream func(*Stream)
 
 	mutex           sync.Mutex
-	conns           map[*Conn]struct{}
+	conns           map[*Conn]Peer
 	hostAccounts    map[string]*account
 	handshakeCounts map[string]int
 	refusalLog      rate.Sometimes
@@ -45,7 +45,7 @@ type Server struct {
 // Serve accepts TCP connections until ctx ends. It then closes listener and every connection.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	s.mutex.Lock()
-	s.conns, s.hostAccounts, s.handshakeCounts = map[*Conn]struct{}{}, map[string]*account{}, map[string]int{}
+	s.conns, s.hostAccounts, s.handshakeCounts = map[*Conn]Peer{}, map[string]*account{}, map[string]int{}
 	s.mutex.Unlock()
 	s.refusalLog.Interval = time.Second
 	defer s.stopPoller()
@@ -100,19 +100,20 @@ func (s *Server) serveConn(ctx context.Context, tcpConn *net.TCPConn) error {
 	if err != nil {
 		return err
 	}
-	kind, err := readHello(conn.tls)
+	received, err := readHello(conn.tls, conn.identity.Role)
+	kind := received.kind
 	if kind == kindStream && (conn.identity.Role != pki.RoleNode || s.ServeStream == nil) {
 		err = status.Errorf(status.PermissionDenied, "a certificate with role %s may not open a stream", conn.identity.Role)
 	}
 	if err == nil {
-		err = s.addConn(conn)
+		err = s.addConn(conn, received.peer)
 	}
 	if err != nil {
 		_, _ = conn.tls.Write(appendFrame(nil, frameHeader{kind: kindError}, encodeError(err)))
 		return err
 	}
 	defer s.removeConn(conn)
-	if err := writeHello(conn.tls, kindHello); err != nil {
+	if err := writeHello(conn.tls, kindHello, conn.identity.Role); err != nil {
 		return err
 	}
 	if conn.identity.Role != pki.RoleAnonymous {
@@ -184,7 +185,7 @@ func (s *Server) acceptHandshake(tcpConn *net.TCPConn) (*Conn, error) {
 	return conn, err
 }
 
-func (s *Server) addConn(conn *Conn) error {
+func (s *Server) addConn(conn *Conn, peer Peer) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.authorizeConn(conn); err != nil {
@@ -198,7 +199,7 @@ func (s *Server) addConn(conn *Conn) error {
 		conn.account.connCount++
 		s.hostAccounts[conn.identity.Name] = conn.account
 	}
-	s.conns[conn] = struct{}{}
+	s.conns[conn] = peer
 	return nil
 }
 

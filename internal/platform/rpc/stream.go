@@ -19,7 +19,7 @@ type Stream struct {
 
 // DialStream opens a stream to Server.ServeStream at address. It fails as Dial does.
 func DialStream(ctx context.Context, address string, credentials *pki.Credentials, mux *Mux) (*Stream, error) {
-	conn, err := dialServer(ctx, address, credentials.ClientConfig(), kindStream, mux)
+	conn, err := dialServer(ctx, address, credentials.ClientConfig(), pki.RoleNode, kindStream, mux)
 	if err != nil {
 		return nil, err
 	}

@@ -55,6 +55,8 @@ type Config struct {
 	Cluster       devcluster.Config
 	Faults        []faults.Kind
 	FaultInterval time.Duration
+	// UpgradeBinary, unless empty, is the executable of a rolling upgrade, to whose end the load continues.
+	UpgradeBinary string
 	// HasVariants lets the seed select the settings that are zero or absent. See applyVariant.
 	HasVariants bool
 }
@@ -184,14 +186,15 @@ func (r *run) startClients(info *devcluster.Info) error {
 // applyLoad returns once every fault is repaired and every operation has returned. Clients that
 // are still blocked after ConvergenceTimeout are stopped, which fails the later service probe.
 func (r *run) applyLoad(ctx context.Context) error {
-	schedule, cancel := context.WithTimeout(ctx, r.Duration)
+	schedule, cancel := context.WithCancel(ctx)
 	defer cancel()
+	endTime := time.Now().Add(r.Duration)
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
 		r.clients.Run(schedule)
 	}()
-	err := r.injectFaults(ctx, schedule)
+	err := r.injectFaults(ctx, schedule, func() { time.AfterFunc(time.Until(endTime), cancel) })
 	if err != nil {
 		cancel()
 		r.clients.Stop()
@@ -215,14 +218,25 @@ func (r *run) repairCluster(ctx context.Context) error {
 	return r.injector.RepairCluster(ctx)
 }
 
-func (r *run) injectFaults(ctx, schedule context.Context) error {
+// injectFaults calls allowEnd once nothing but Duration requires that schedule continues.
+func (r *run) injectFaults(ctx, schedule context.Context, allowEnd func()) error {
 	if r.cluster == nil {
 		r.recorder.RecordFault(history.Fault{Name: history.External, End: r.recorder.Now() + r.Duration})
+		allowEnd()
 		return nil
 	}
 	r.injector = faults.NewInjector(faults.Config{
 		Seed: r.Seed, Cluster: r.cluster, Recorder: r.recorder, Kinds: r.Faults, Interval: r.FaultInterval,
 		ClockDirectory: r.getClockDirectory(), Writers: r.clients,
 	})
-	return r.injector.Run(ctx, schedule)
+	upgraded := make(chan error, 1)
+	go func() {
+		defer allowEnd()
+		defer close(upgraded)
+		if r.UpgradeBinary != "" {
+			upgraded <- r.injector.RunUpgrade(ctx, r.UpgradeBinary)
+		}
+	}()
+	err := r.injector.Run(ctx, schedule)
+	return errors.Join(err, <-upgraded)
 }

@@ -84,6 +84,15 @@ func TestPromisesHoldDuringTakeovers(t *testing.T) {
 	}
 }
 
+func TestRollingUpgradeFailsNoOperation(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig(t, 1, "none")
+	config.UpgradeBinary, config.RequireNoErrors = devclustertest.BuildNextVersion(t), true
+	report := Run(t.Context(), config)
+	requireSuccess(t, report)
+	require.Equal(t, map[string]int{"gateway-upgrade": 5, "host-takeover": 3, "finalization": 1}, report.FaultCounts)
+}
+
 func TestSeedSelectsOnlySettingsThatAreNotGiven(t *testing.T) {
 	config := Config{Seed: 33, HasVariants: true}
 	require.Equal(t, "--gateways=3 --idle-time=5m0s --gateway-arg=--eager-import-rate=0 --mount-arg=--timeout=3s",

@@ -68,7 +68,7 @@ func (b *Batch) appendRecord(kind byte, header, body []byte) []byte {
 }
 
 func (b *Batch) encode() []byte {
-	binary.LittleEndian.PutUint32(b.buffer[4:], version.Cluster)
+	binary.LittleEndian.PutUint32(b.buffer[4:], uint32(version.GetActive()))
 	binary.LittleEndian.PutUint32(b.buffer[8:], uint32(len(b.buffer)))
 	binary.LittleEndian.PutUint32(b.buffer[12:], b.segment)
 	binary.LittleEndian.PutUint64(b.buffer[16:], b.salt)

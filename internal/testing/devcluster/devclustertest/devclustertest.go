@@ -4,6 +4,7 @@
 package devclustertest
 
 import (
+	"context"
 	"fmt"
 	"log"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
 )
 
 const failureLogLines = 40
@@ -59,6 +61,19 @@ func BuildBinary(t testing.TB, buildFlags ...string) string {
 		binaryByFlags[key] = path
 	}
 	return binaryByFlags[key]
+}
+
+var buildNextVersion = sync.OnceValues(func() (string, error) {
+	path := filepath.Join(rootDirectory, "duplexfs-next")
+	return path, testbuild.BuildNextVersion(context.Background(), path)
+})
+
+// BuildNextVersion returns the path of the executable of testbuild.BuildNextVersion. It builds once.
+func BuildNextVersion(t testing.TB) string {
+	t.Helper()
+	path, err := buildNextVersion()
+	require.NoError(t, err)
+	return path
 }
 
 // Start runs a cluster until the end of the test, and prints the end of each log if the test

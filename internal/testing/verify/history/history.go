@@ -253,8 +253,13 @@ const BucketOutage = "bucket-outage"
 // LocklessPause is the name of the fault that pauses a host with unsaved data and without a lock.
 const LocklessPause = "host-pause-lockless-writer"
 
-// Takeover is the name of the fault that replaces the process of a mount. It excuses nothing.
-const Takeover = "host-takeover"
+// The names of the faults that excuse nothing.
+const (
+	// Takeover replaces the process of a mount.
+	Takeover = "host-takeover"
+	// Finalization starts the next cluster version.
+	Finalization = "finalization"
+)
 
 // External is the name of the unknown faults of a cluster that the checker did not start.
 const External = "external"
