@@ -85,6 +85,7 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 	})
 	nfsServer, err := nfs.NewServer(config.NFS, nfs.Gateway{
 		Router: node.Router(), Mux: node.Mux(), AwaitClusterID: node.AwaitClusterID, LeaseDuration: config.LeaseDuration,
+		Shards: node,
 	})
 	if err != nil {
 		return err

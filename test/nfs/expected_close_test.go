@@ -33,3 +33,20 @@ func TestOpenAfterACommitWaitsForTheClose(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenWaitsForACloseThatTheNetworkDelays(t *testing.T) {
+	const networkDelay = time.Second
+	f := newFixture(t)
+	f.writeFile("report", "old")
+	h := f.mountHost(0)
+	h.runSource(`
+		report = os.open("report", os.O_WRONLY)
+		os.write(report, b"new")`)
+	// The encoding is that of CLOSE with its unused sequence number, and the start of the stateid of a first open.
+	isHeld := h.PauseAt([]byte{0, 0, 0, byte(nfsv4.OP_CLOSE), 0, 0, 0, 0, 0, 0, 0, 1})
+	await := h.startSource(`os.close(report)`)
+	<-isHeld
+	defer time.AfterFunc(networkDelay, h.Resume).Stop()
+	f.requireContent("report", "new")
+	await()
+}

@@ -3,6 +3,8 @@ package nfs
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -30,6 +32,16 @@ func (f *fixture) waitForOutput(expected string, arguments ...string) {
 		}
 		return err
 	})
+}
+
+func (f *fixture) fetchMetrics(gatewayIndex int) (string, error) {
+	response, err := http.Get("http://" + f.cluster.Gateways[gatewayIndex].HTTPAddress + "/metrics")
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	return string(body), err
 }
 
 // waitForUnpublishedFile waits until status lists name for hostName, or with "" until it does not list name.
@@ -64,6 +76,10 @@ func TestOperatorCommandsShowAnNFSHost(t *testing.T) {
 	f.waitForOutput(hostName, "locks", "list")
 	f.waitForOutput(hostName, "top", "--limit", "100")
 	require.Regexp(t, "an NFS client has connected.*"+hostName, f.cluster.Gateways[0].ReadLogTail(100_000))
+	metrics, err := f.fetchMetrics(0)
+	require.NoError(t, err)
+	require.Regexp(t, `duplexfs_nfs_clients [1-9]`, metrics)
+	require.Regexp(t, `duplexfs_nfs_operations_total{operation="LOCK"} [1-9]`, metrics)
 	h.runSource(`fcntl.lockf(ledger, fcntl.LOCK_UN)`)
 	f.waitForUnpublishedFile("ledger", "")
 	h.runSource(`os.close(ledger)`)

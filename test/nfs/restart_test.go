@@ -45,3 +45,39 @@ func TestHostThatReturnsAfterItsLeaseNeitherMixesNorOverwrites(t *testing.T) {
 		os.unlink("temporary")`)
 	f.requireContent("data", "successor")
 }
+
+func TestHostWithoutALockLosesNoWriteHoweverLateItsTakeover(t *testing.T) {
+	f := newClusterFixture(t,
+		devcluster.Config{NFSExport: devcluster.LoopbackExport, GatewayArgs: []string{"--lease=5s"}})
+	for _, name := range []string{"lock", "report", "records"} {
+		f.writeFile(name, "old")
+	}
+	writer, holder := f.mountHost(0), f.mountHost(1)
+	writer.runSource(`
+		report, created = os.open("report", os.O_WRONLY | os.O_TRUNC), os.open("created", os.O_WRONLY | os.O_CREAT)
+		records = os.open("records", os.O_RDWR)
+		for descriptor in report, created, records:
+			os.write(descriptor, b"first half")
+		os.fsync(report)`)
+	holder.runSource(`
+		lock = os.open("lock", os.O_RDWR)
+		fcntl.flock(lock, fcntl.LOCK_EX)`)
+	writer.SetTarget("")
+	f.cluster.Gateways[0].Kill()
+	require.NoError(t, f.cluster.Gateways[0].Restart(t.Context()))
+	f.waitForHealthyNodes()
+
+	// The end of a later lease that has a lock shows that the writer's has had its time.
+	holder.SetTarget("")
+	f.cluster.Gateways[1].Kill()
+	require.NoError(t, unix.Flock(int(f.openFile("lock").Fd()), unix.LOCK_EX))
+	writer.SetTarget(f.cluster.Info.NFSAddresses[2])
+	writer.runSource(`
+		for descriptor in report, created, records:
+			os.write(descriptor, b", second half")
+			os.close(descriptor)`)
+	for _, name := range []string{"report", "created", "records"} {
+		f.requireContent(name, "first half, second half")
+	}
+	require.Empty(t, f.listConflictCopies())
+}

@@ -161,10 +161,14 @@ func TestRemovalAndRenameWhoseReplyWasLostSucceedOnce(t *testing.T) {
 	} {
 		f.writeFile("source", "content")
 		f.writeFile("later", "content")
-		_, err := client.Call(ctx, request...)
+		unanswered := append([]nfsv4.NfsArgop4{client.TakeSlot()}, request...)
+		_, err := client.Send(ctx, unanswered...)
 		require.NoError(t, err)
 		_, err = client.Call(ctx, nfsclient.PutHandle(directory), makeRemoval("later"))
 		require.NoError(t, err)
+		// The gateway that gets the retransmission fails before the repetition.
+		_, err = f.connectClient(f.cluster.Info.NFSAddresses[(index+2)%3]).Send(ctx, unanswered...)
+		requireStatus(t, nfsv4.NFS4ERR_BADSESSION, err)
 		client = f.moveClient(client, owner, index+1)
 		_, err = client.Call(ctx, &nfsv4.NfsArgop4_OP_RECLAIM_COMPLETE{})
 		require.NoError(t, err)

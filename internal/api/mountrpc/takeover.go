@@ -1,9 +1,18 @@
 package mountrpc
 
 import (
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 // ListInventory also renews the locks that it lists.
 var ListInventory = rpc.NewMethod[protocol.InventoryRequest, protocol.Inventory](1160, "mount.list_inventory")
+
+// StoreViews is only for NFS hosts.
+var StoreViews = rpc.NewMethod[protocol.StoreViewsRequest, wire.Empty](1340, "mount.store_views")
+
+// FlushCloses is called by a gateway on the connection of an NFS host. It succeeds once the file's closes that the host
+// has sent before the call have been published.
+var FlushCloses = rpc.NewMethod[model.FileRef, wire.Empty](1342, "mount.flush_closes")

@@ -1,10 +1,6 @@
 package protocol
 
 import (
-	"encoding/binary"
-
-	"github.com/cespare/xxhash/v2"
-
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
@@ -14,6 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple HostClaim InventoryRequest Inventory HeldLock CreatedFile Draft AppliedCall
+//msgp:vartuple StoredView StoreViewsRequest
 //msgp:replace statemachine.ShardID with:uint32
 
 // adoptionShift leaves a request slot 2^40 sequence numbers between two adoptions.
@@ -51,27 +48,36 @@ type Inventory struct {
 	Drafts       []Draft
 	// More means that further drafts follow.
 	More bool
-	// NameChanges has the DigestNameChange of each removal and rename that is the last request of its slot.
-	NameChanges []uint64
 	// AppliedCalls has the successful requests with a CallID that are the last of their slots.
 	AppliedCalls []AppliedCall
+	StoredViews  []StoredView
 }
+
+// MaxStoredViewCount bounds the stored views of one lease.
+const MaxStoredViewCount = 4096
+
+// StoredView is the content that an NFS host reads through the file handle Handle.
+type StoredView struct {
+	Handle   []byte
+	File     model.FileRef
+	Snapshot model.Snapshot
+}
+
+// StoreViewsRequest changes the stored views of Epoch, unless a request with a greater Sequence has.
+type StoreViewsRequest struct {
+	Epoch          model.LeaseEpoch
+	Sequence       uint64
+	RemovedHandles [][]byte
+	Added          []StoredView
+}
+
+// GetShard implements Routed.
+func (r *StoreViewsRequest) GetShard() statemachine.ShardID { return r.Epoch.Home() }
 
 // AppliedCall is a change of a name of Inode.
 type AppliedCall struct {
 	CallID uint64
 	Inode  model.InodeID
-}
-
-// DigestNameChange identifies the rename of source to target, or its removal if target is zero.
-func DigestNameChange(source, target model.Location) uint64 {
-	var storage [128]byte
-	encoded := storage[:0]
-	for _, location := range [...]model.Location{source, target} {
-		encoded = append(append(binary.BigEndian.AppendUint64(encoded, uint64(location.Directory)), location.Name...),
-			0)
-	}
-	return xxhash.Sum64(encoded)
 }
 
 // HeldLock is one range of one owner.

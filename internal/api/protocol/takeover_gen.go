@@ -353,18 +353,30 @@ func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Drafts[za0003].RenameCount)
 	}
 	o = msgp.AppendBool(o, z.More)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.NameChanges)))
-	for za0004 := range z.NameChanges {
-		o = msgp.AppendUint64(o, z.NameChanges[za0004])
-	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AppliedCalls)))
-	for za0005 := range z.AppliedCalls {
+	for za0004 := range z.AppliedCalls {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.AppliedCalls[za0005].CallID)
-		o, err = z.AppliedCalls[za0005].Inode.MarshalMsg(o)
+		o = msgp.AppendUint64(o, z.AppliedCalls[za0004].CallID)
+		o, err = z.AppliedCalls[za0004].Inode.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "AppliedCalls", za0005, "Inode")
+			err = msgp.WrapError(err, "AppliedCalls", za0004, "Inode")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.StoredViews)))
+	for za0005 := range z.StoredViews {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBytes(o, z.StoredViews[za0005].Handle)
+		o, err = z.StoredViews[za0005].File.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "StoredViews", za0005, "File")
+			return
+		}
+		o, err = z.StoredViews[za0005].Snapshot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "StoredViews", za0005, "Snapshot")
 			return
 		}
 	}
@@ -532,60 +544,94 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0008 uint32
 		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "NameChanges")
+			err = msgp.WrapError(err, "AppliedCalls")
 			return
 		}
-		if cap(z.NameChanges) >= int(zb0008) {
-			z.NameChanges = (z.NameChanges)[:zb0008]
+		if cap(z.AppliedCalls) >= int(zb0008) {
+			z.AppliedCalls = (z.AppliedCalls)[:zb0008]
 		} else {
-			z.NameChanges = make([]uint64, zb0008)
+			z.AppliedCalls = make([]AppliedCall, zb0008)
 		}
-		for za0004 := range z.NameChanges {
-			z.NameChanges[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+		for za0004 := range z.AppliedCalls {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "NameChanges", za0004)
+				err = msgp.WrapError(err, "AppliedCalls", za0004)
 				return
+			}
+			for zb0009 > 0 {
+				z.AppliedCalls[za0004].CallID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AppliedCalls", za0004, "CallID")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				bts, err = z.AppliedCalls[za0004].Inode.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AppliedCalls", za0004, "Inode")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "AppliedCalls")
+			err = msgp.WrapError(err, "StoredViews")
 			return
 		}
-		if cap(z.AppliedCalls) >= int(zb0009) {
-			z.AppliedCalls = (z.AppliedCalls)[:zb0009]
+		if cap(z.StoredViews) >= int(zb0010) {
+			z.StoredViews = (z.StoredViews)[:zb0010]
 		} else {
-			z.AppliedCalls = make([]AppliedCall, zb0009)
+			z.StoredViews = make([]StoredView, zb0010)
 		}
-		for za0005 := range z.AppliedCalls {
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for za0005 := range z.StoredViews {
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AppliedCalls", za0005)
+				err = msgp.WrapError(err, "StoredViews", za0005)
 				return
 			}
-			for zb0010 > 0 {
-				z.AppliedCalls[za0005].CallID, bts, err = msgp.ReadUint64Bytes(bts)
+			for zb0011 > 0 {
+				z.StoredViews[za0005].Handle, bts, err = msgp.ReadBytesBytes(bts, z.StoredViews[za0005].Handle)
 				if err != nil {
-					err = msgp.WrapError(err, "AppliedCalls", za0005, "CallID")
+					err = msgp.WrapError(err, "StoredViews", za0005, "Handle")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0011--; zb0011 == 0 {
 					break
 				}
-				bts, err = z.AppliedCalls[za0005].Inode.UnmarshalMsg(bts)
+				bts, err = z.StoredViews[za0005].File.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AppliedCalls", za0005, "Inode")
+					err = msgp.WrapError(err, "StoredViews", za0005, "File")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0011--; zb0011 == 0 {
 					break
 				}
-				for ; zb0010 > 0; zb0010-- {
+				bts, err = z.StoredViews[za0005].Snapshot.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StoredViews", za0005, "Snapshot")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				for ; zb0011 > 0; zb0011-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -623,9 +669,13 @@ func (z *Inventory) Msgsize() (s int) {
 	for za0003 := range z.Drafts {
 		s += 1 + z.Drafts[za0003].Request.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.NameChanges) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0005 := range z.AppliedCalls {
-		s += 1 + msgp.Uint64Size + z.AppliedCalls[za0005].Inode.Msgsize()
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0004 := range z.AppliedCalls {
+		s += 1 + msgp.Uint64Size + z.AppliedCalls[za0004].Inode.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.StoredViews {
+		s += 1 + msgp.BytesPrefixSize + len(z.StoredViews[za0005].Handle) + z.StoredViews[za0005].File.Msgsize() + z.StoredViews[za0005].Snapshot.Msgsize()
 	}
 	return
 }
@@ -697,5 +747,235 @@ func (z *InventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InventoryRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + z.Lease.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *StoreViewsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedHandles)))
+	for za0001 := range z.RemovedHandles {
+		o = msgp.AppendBytes(o, z.RemovedHandles[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Added)))
+	for za0002 := range z.Added {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBytes(o, z.Added[za0002].Handle)
+		o, err = z.Added[za0002].File.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Added", za0002, "File")
+			return
+		}
+		o, err = z.Added[za0002].Snapshot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Added", za0002, "Snapshot")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StoreViewsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RemovedHandles")
+			return
+		}
+		if cap(z.RemovedHandles) >= int(zb0002) {
+			z.RemovedHandles = (z.RemovedHandles)[:zb0002]
+		} else {
+			z.RemovedHandles = make([][]byte, zb0002)
+		}
+		for za0001 := range z.RemovedHandles {
+			z.RemovedHandles[za0001], bts, err = msgp.ReadBytesBytes(bts, z.RemovedHandles[za0001])
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedHandles", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Added")
+			return
+		}
+		if cap(z.Added) >= int(zb0003) {
+			z.Added = (z.Added)[:zb0003]
+		} else {
+			z.Added = make([]StoredView, zb0003)
+		}
+		for za0002 := range z.Added {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Added", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				z.Added[za0002].Handle, bts, err = msgp.ReadBytesBytes(bts, z.Added[za0002].Handle)
+				if err != nil {
+					err = msgp.WrapError(err, "Added", za0002, "Handle")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Added[za0002].File.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Added", za0002, "File")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Added[za0002].Snapshot.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Added", za0002, "Snapshot")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *StoreViewsRequest) Msgsize() (s int) {
+	s = 1 + z.Epoch.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.RemovedHandles {
+		s += msgp.BytesPrefixSize + len(z.RemovedHandles[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Added {
+		s += 1 + msgp.BytesPrefixSize + len(z.Added[za0002].Handle) + z.Added[za0002].File.Msgsize() + z.Added[za0002].Snapshot.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *StoredView) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, z.Handle)
+	o, err = z.File.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "File")
+		return
+	}
+	o, err = z.Snapshot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Snapshot")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StoredView) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Handle, bts, err = msgp.ReadBytesBytes(bts, z.Handle)
+		if err != nil {
+			err = msgp.WrapError(err, "Handle")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.File.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "File")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Snapshot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *StoredView) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Handle) + z.File.Msgsize() + z.Snapshot.Msgsize()
 	return
 }

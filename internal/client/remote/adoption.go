@@ -53,8 +53,8 @@ func (c *Client) FetchInventory(ctx context.Context, held *Lease) (*protocol.Inv
 				inventory.Locks = append(inventory.Locks, page.Locks...)
 				inventory.CreatedFiles = append(inventory.CreatedFiles, page.CreatedFiles...)
 				inventory.Drafts = append(inventory.Drafts, page.Drafts...)
-				inventory.NameChanges = append(inventory.NameChanges, page.NameChanges...)
 				inventory.AppliedCalls = append(inventory.AppliedCalls, page.AppliedCalls...)
+				inventory.StoredViews = append(inventory.StoredViews, page.StoredViews...)
 				mutex.Unlock()
 				if !page.More {
 					return nil

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -89,4 +90,20 @@ func (s *Session) restoreHandle(file *inode, remains *Remains, start openStart) 
 		h.authors.lockedTasks = []TaskID{0}
 	}
 	return opened
+}
+
+// GetSavedSnapshot returns the revision that f has reached, without unsaved changes. It does no I/O.
+func (f *File) GetSavedSnapshot() model.Snapshot {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	base := f.handle.Base()
+	return model.Snapshot{Stat: base.Stat, Extents: slices.Clone(base.Extents)}
+}
+
+// RestoreReader returns a read-only File of base, which an earlier Session has had open, whatever ref has now.
+func (s *Session) RestoreReader(caller Caller, ref model.FileRef, base model.Snapshot) *File {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	start := openStart{caller: caller, location: ref.Location, lockSequence: s.lockSequence}
+	return s.addHandle(s.addInode(ref, &base.Stat), handle.Open(base, false), start).addFile(start, &OpenOptions{})
 }

@@ -80,7 +80,7 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 		operation: namespace.Save.ID, command: command, fileSize: request.Size, file: &command.Request.File,
 	})
 	if err == nil && c.mayPrecedeClose(request) {
-		c.term.closes.expectClose(c.identity.Name, model.FileRef{Location: reply.Location, Inode: request.File.Inode})
+		c.expectClose(model.FileRef{Location: reply.Location, Inode: request.File.Inode})
 	}
 	if err == nil && request.Retained > 0 && !request.Provisional {
 		c.cacheSavedBase(ctx, request, reply)

@@ -19,17 +19,20 @@ import (
 // leaseKeeper decides when the host leases of one shard expire. Renewals are not replicated: a new
 // leader starts every lease afresh, which can only make it last longer than its host believes.
 type leaseKeeper struct {
-	clock  *serviceClock
-	expire func(namespace.LeaseRecord)
+	clock      *serviceClock
+	expire     func(namespace.LeaseRecord)
+	isHarmless func(*namespace.LeaseRecord) bool
 
 	mutex sync.Mutex
 	// Invariant: a timer that has fired is never started again.
 	timers map[model.LeaseEpoch]*serviceTimer
+	// standbyTimers has those of standby.go, for a part of the keys of timers.
+	standbyTimers map[model.LeaseEpoch]*serviceTimer
 	// connections has that of the last renewal in this term, for a part of the keys of timers.
 	connections map[model.LeaseEpoch]*rpc.Conn
 }
 
-func newLeaseKeeper(ctx context.Context, leader *shard.Leader, serviceTime *serviceClock) *leaseKeeper {
+func newLeaseKeeper(ctx context.Context, leader *shard.Leader, shardCount int, serviceTime *serviceClock) *leaseKeeper {
 	expire := func(lease namespace.LeaseRecord) {
 		for ctx.Err() == nil {
 			if _, err := namespace.ExpireLease.Call(ctx, leader, leader.Shard, &protocol.LeaseRequest{Epoch: lease.Epoch}); err == nil {
@@ -41,8 +44,9 @@ func newLeaseKeeper(ctx context.Context, leader *shard.Leader, serviceTime *serv
 		}
 	}
 	return &leaseKeeper{
-		clock: serviceTime, expire: expire,
-		timers: map[model.LeaseEpoch]*serviceTimer{}, connections: map[model.LeaseEpoch]*rpc.Conn{},
+		clock: serviceTime, expire: expire, standbyTimers: map[model.LeaseEpoch]*serviceTimer{},
+		isHarmless: func(lease *namespace.LeaseRecord) bool { return isLeaseHarmless(ctx, leader, shardCount, lease) },
+		timers:     map[model.LeaseEpoch]*serviceTimer{}, connections: map[model.LeaseEpoch]*rpc.Conn{},
 	}
 }
 
@@ -51,6 +55,7 @@ func (k *leaseKeeper) addLease(lease namespace.LeaseRecord) {
 	defer k.mutex.Unlock()
 	if k.timers[lease.Epoch] == nil {
 		k.timers[lease.Epoch] = k.clock.AfterFunc(lease.Duration, func() { k.expire(lease) })
+		k.startStandbyTimer(&lease, maxStandbyDuration)
 	}
 }
 
@@ -58,6 +63,15 @@ func (k *leaseKeeper) addLease(lease namespace.LeaseRecord) {
 func (k *leaseKeeper) extendLease(lease *namespace.LeaseRecord) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	if !k.restartTimer(lease) {
+		return false
+	}
+	k.startStandbyTimer(lease, maxStandbyDuration)
+	return true
+}
+
+// restartTimer is extendLease without the standby. It requires k.mutex.
+func (k *leaseKeeper) restartTimer(lease *namespace.LeaseRecord) bool {
 	timer := k.timers[lease.Epoch]
 	if timer == nil || !timer.Stop() {
 		return false
@@ -73,6 +87,7 @@ func (k *leaseKeeper) removeLease(epoch model.LeaseEpoch) {
 		timer.Stop()
 		delete(k.timers, epoch)
 		delete(k.connections, epoch)
+		k.stopStandbyTimer(epoch)
 	}
 }
 

@@ -42,7 +42,8 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 		}
 		return refusal, err
 	}
-	if len(c.term.prunes.listRecalls(model.Location{Directory: page.Lease.Directory})) > 0 {
+	isPruning := len(c.term.prunes.listRecalls(model.Location{Directory: page.Lease.Directory})) > 0
+	if isPruning || c.term.closes.isExpectedIn(page.Lease.Directory) {
 		c.term.leader.ReleaseReadLease(lease)
 		return &protocol.Page{}, nil
 	}

@@ -59,7 +59,7 @@ func (s *Server) getServingTerm(id statemachine.ShardID) (*term, error) {
 func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
 	t := &term{start: clock.Now(), leader: leader, clock: newServiceClock()}
 	go t.clock.run(ctx, func(ctx context.Context) error { return leader.Read(ctx, func(*statemachine.View) {}) })
-	t.leases = newLeaseKeeper(ctx, leader, t.clock)
+	t.leases = newLeaseKeeper(ctx, leader, s.Node.ShardCount(), t.clock)
 	t.locks = newLockKeeper(t.clock, func(activity *namespace.LockActivity) { expireLocks(ctx, leader, activity) })
 	t.directories = dirlease.NewTable(func(ctx context.Context, conn *rpc.Conn, directory model.InodeID) error {
 		_, err := mountrpc.RecallDirectory.Call(ctx, conn, &dirlease.Recall{Shard: leader.Shard, Directory: directory})

@@ -61,9 +61,17 @@ func (c *client) findCallbackSession() *protocolSession {
 // notifyLock tells the client to repeat the request of owner for a lock on the file of handle. A client that misses
 // this repeats it later by itself.
 func (c *client) notifyLock(handle fileHandle, owner string) {
+	notification := nfsv4.CbNotifyLock4args{
+		CnlaFh: handle.encode(nil, c.clusterID), CnlaLockOwner: nfsv4.StateOwner4{Clientid: c.id, Owner: []byte(owner)},
+	}
+	c.sendCallback(&nfsv4.NfsCbArgop4_OP_CB_NOTIFY_LOCK{OpcbnotifyLock: notification})
+}
+
+// sendCallback sends operations after a CB_SEQUENCE, and reports whether the client has answered in any way.
+func (c *client) sendCallback(operations ...nfsv4.NfsCbArgop4) (isAnswered bool) {
 	found := c.findCallbackSession()
 	if found == nil {
-		return
+		return false
 	}
 	b := &found.backchannel
 	b.mutex.Lock()
@@ -71,19 +79,15 @@ func (c *client) notifyLock(handle fileHandle, owner string) {
 	ctx, cancel := context.WithTimeout(c.remote.Context(), callbackTimeout)
 	defer cancel()
 	sequence := nfsv4.CbSequence4args{CsaSessionid: found.id, CsaSequenceid: b.sequence + 1}
-	notification := nfsv4.CbNotifyLock4args{
-		CnlaFh: handle.encode(nil, c.clusterID), CnlaLockOwner: nfsv4.StateOwner4{Clientid: c.id, Owner: []byte(owner)},
-	}
-	arguments := &nfsv4.CbCompound4args{Minorversion: minorVersion, Argarray: []nfsv4.NfsCbArgop4{
-		&nfsv4.NfsCbArgop4_OP_CB_SEQUENCE{Opcbsequence: sequence},
-		&nfsv4.NfsCbArgop4_OP_CB_NOTIFY_LOCK{OpcbnotifyLock: notification},
-	}}
+	operations = append([]nfsv4.NfsCbArgop4{&nfsv4.NfsCbArgop4_OP_CB_SEQUENCE{Opcbsequence: sequence}}, operations...)
+	arguments := &nfsv4.CbCompound4args{Minorversion: minorVersion, Argarray: operations}
 	var results nfsv4.CbCompound4res
 	err := b.conn.Load().Call(ctx, *b.header.Load(), arguments, &results)
 	// If the client has accepted a call whose reply was lost, it takes the next one for a repetition.
 	isRepetition := results.Status == nfsv4.NFS4ERR_RETRY_UNCACHED_REP ||
 		results.Status == nfsv4.NFS4ERR_SEQ_FALSE_RETRY
-	if err == nil && (len(results.Resarray) > 1 || isRepetition) {
+	if err == nil && (len(results.Resarray) > 1 || results.Status == nfsv4.NFS4_OK || isRepetition) {
 		b.sequence++
 	}
+	return err == nil
 }

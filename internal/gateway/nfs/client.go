@@ -66,8 +66,11 @@ type client struct {
 	sessions     []*protocolSession
 
 	// takeover is nil once the client has finished its reclaims.
-	takeover        atomic.Pointer[takeover]
-	lastNameChanges lastNameChanges
+	takeover atomic.Pointer[takeover]
+	// hasFinishedTakeover is set later, when the interrupted closes have been published.
+	hasFinishedTakeover atomic.Bool
+	reservations        reservationSet
+	viewStore           viewStore
 
 	directories *boundedMap[model.InodeID, knownDirectory]
 	openers     *boundedMap[openerKey, user]

@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"io"
@@ -97,7 +98,7 @@ func (c *compound) runOperation() nfsv4.Nfsstat4 {
 		err = c.decodeAndRun(number)
 	}
 	if err == nil {
-		err = c.checkReplySize(0)
+		err = cmp.Or(c.checkStoredView(), c.checkReplySize(0))
 	}
 	result := c.convertError(err)
 	countOperation(number, result)
@@ -292,9 +293,9 @@ func (c *compound) dispatchFileOperation(operation nfsv4.NfsArgop4) error {
 	case *nfsv4.NfsArgop4_OP_CREATE:
 		return c.createEntry(&operation.Opcreate)
 	case *nfsv4.NfsArgop4_OP_REMOVE:
-		return c.acceptRepeatedRemoval(operation.Opremove.Target, c.removeEntry(operation.Opremove.Target))
+		return c.removeEntry(operation.Opremove.Target)
 	case *nfsv4.NfsArgop4_OP_RENAME:
-		return c.acceptRepeatedRename(&operation.Oprename, c.renameEntry(&operation.Oprename))
+		return c.renameEntry(&operation.Oprename)
 	case *nfsv4.NfsArgop4_OP_LINK:
 		return c.linkFile(operation.Oplink.Newname)
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
 )
 
 func TestFirstExportWithTheAddressApplies(t *testing.T) {
@@ -38,7 +40,7 @@ func TestInvalidExportNamesItsCause(t *testing.T) {
 }
 
 func TestServerIsOffWithoutAnExport(t *testing.T) {
-	server, err := NewServer(Config{ListenAddress: "127.0.0.1:0"}, Gateway{})
+	server, err := NewServer(Config{ListenAddress: "127.0.0.1:0"}, Gateway{Mux: rpc.NewMux()})
 	require.NoError(t, err)
 	require.Nil(t, server)
 }

@@ -120,6 +120,10 @@ func (o *object) checkPresence() error {
 	return nil
 }
 
+func (o *object) makeLocation(name string) model.Location {
+	return model.Location{Directory: o.stat.Inode, Name: name}
+}
+
 func (o *object) getRef() model.FileRef {
 	return model.FileRef{Location: o.location, Inode: o.stat.Inode}
 }

@@ -97,6 +97,7 @@ func (c *compound) readDirectory(arguments *nfsv4.Readdir4args) error {
 		return nil
 	}
 	c.awaitReplacement(c.current.stat.Inode, "")
+	c.call.ReserveReply(len(c.reply.Bytes) + int(min(arguments.Maxcount, maxTransferBytes)))
 	request := &protocol.ReadDirectoryRequest{
 		Directory: c.current.stat.Inode, Limit: min(1+arguments.Maxcount/minEntryBytes, maxListedCount),
 	}

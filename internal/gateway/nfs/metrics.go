@@ -22,12 +22,15 @@ var (
 		Name: "duplexfs_nfs_repeated_changes_total",
 		Help: "Changes of names that an NFS host has repeated after a takeover, and that had already applied.",
 	})
+	storedSnapshotCounter = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_nfs_stored_snapshots_total", Help: "Snapshots of open files that were stored for a takeover.",
+	})
 	// counterByOperation spares each operation the hashing of its label.
 	counterByOperation = map[nfsv4.NfsOpnum4]prometheus.Counter{}
 )
 
 var registerMetrics = sync.OnceFunc(func() {
-	prometheus.MustRegister(clientGauge, operationCounters, errorCounters, repetitionCounter)
+	prometheus.MustRegister(clientGauge, operationCounters, errorCounters, repetitionCounter, storedSnapshotCounter)
 	for number, name := range nfsv4.NfsOpnum4_name {
 		counterByOperation[number] = operationCounters.WithLabelValues(strings.TrimPrefix(name, "OP_"))
 	}

@@ -96,7 +96,10 @@ func (c *compound) sendRemoval(removed *leavingEntry) (changeTime int64, err err
 }
 
 func (c *compound) removeEntry(name string) error {
-	_, hasApplied := c.takeAppliedCall()
+	_, hasApplied, err := c.findAppliedCall()
+	if err != nil {
+		return err
+	}
 	if hasApplied && c.authorizeDirectory(&c.current, 0) == nil {
 		return c.appendResults(new(c.recordEntryChange(&c.current, 0)))
 	}
@@ -112,7 +115,10 @@ func (c *compound) removeEntry(name string) error {
 }
 
 func (c *compound) renameEntry(arguments *nfsv4.Rename4args) error {
-	_, hasApplied := c.takeAppliedCall()
+	_, hasApplied, err := c.findAppliedCall()
+	if err != nil {
+		return err
+	}
 	if hasApplied && cmp.Or(c.authorizeDirectory(&c.saved, 0), c.authorizeDirectory(&c.current, 0)) == nil {
 		return c.appendRenameResults(0)
 	}
@@ -166,7 +172,10 @@ func (c *compound) linkFile(name string) error {
 	if err != nil {
 		return err
 	}
-	_, hasApplied := c.takeAppliedCall()
+	_, hasApplied, err := c.findAppliedCall()
+	if err != nil {
+		return err
+	}
 	if hasApplied {
 		return c.appendResults(new(c.recordEntryChange(&c.current, 0)))
 	}

@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -31,7 +32,8 @@ type openState struct {
 	hasChanged bool
 	locks      []*lockState
 	// hasLostLock means that it counts in client.lostLockCounts.
-	hasLostLock bool
+	hasLostLock  bool
+	reservations []*namespace.Reservation
 }
 
 // openCall is one OPEN.
@@ -39,6 +41,9 @@ type openCall struct {
 	*compound
 	mode  openMode
 	owner string
+	// deny is a set of OPEN4_SHARE_DENY bits. reservations has what the call has added for it, until an open has that.
+	deny         uint32
+	reservations []*namespace.Reservation
 	// creation is nil unless the open may create the file.
 	creation    *attributeChange
 	isExclusive bool
@@ -52,12 +57,15 @@ type openCall struct {
 
 func (c *compound) openFile(arguments *nfsv4.Open4args) error {
 	call := &openCall{compound: c, mode: openMode(arguments.ShareAccess & 0xff), owner: string(arguments.Owner.Owner)}
-	switch {
-	case call.mode == 0 || call.mode > readWriteMode || arguments.ShareDeny > nfsv4.OPEN4_SHARE_DENY_BOTH:
+	call.deny = arguments.ShareDeny
+	if call.mode == 0 || call.mode > readWriteMode || call.deny > nfsv4.OPEN4_SHARE_DENY_BOTH {
 		return errInvalid
-	case arguments.ShareDeny != nfsv4.OPEN4_SHARE_DENY_NONE:
-		return errNotSupported // It could not exclude the opens of mounts, or of the clients of other gateways.
 	}
+	defer func() {
+		if len(call.reservations) > 0 {
+			c.convertError(c.client.replaceReservations(call.reservations))
+		}
+	}()
 	err := cmp.Or(call.parseCreation(arguments.Openhow), c.client.checkStateLimit())
 	if err != nil {
 		return err
@@ -181,7 +189,10 @@ func (c *openCall) openExisting(location model.Location) error {
 	case c.truncates():
 		c.results.Attrset = listAttributes(nfsv4.FATTR4_SIZE).listWords()
 	}
-	file := c.client.lockFile(entry.Stat.Inode)
+	file, err := c.lockForOpen(entry.Stat.Inode)
+	if err != nil {
+		return err
+	}
 	defer c.client.unlockFile(file)
 	if joined := file.findJoinedView(c.mode, c.truncates(), &entry.Snapshot.Stat); joined != nil {
 		return c.joinView(file, joined)
@@ -224,7 +235,11 @@ func (c *openCall) createFile(location model.Location) error {
 	}
 	stat := opened.GetStat()
 	c.results.Cinfo, c.results.Attrset = c.recordEntryChange(&c.current, stat.ChangeTime), c.creation.listed.listWords()
-	file := c.client.lockFile(stat.Inode)
+	file, err := c.lockForOpen(stat.Inode)
+	if err != nil {
+		opened.Close()
+		return err
+	}
 	defer c.client.unlockFile(file)
 	handle := numberHandle(file.views, c.client.makeHandle(location, &stat))
 	return c.finishOpen(file, &view{handle: handle, file: opened}, opened, true)
@@ -246,8 +261,12 @@ func (c *openCall) openHandle() error {
 	if err != nil {
 		return err
 	}
-	file, newest := c.client.lockFile(handle.inode), &entry.Snapshot.Stat
+	file, err := c.lockForOpen(handle.inode)
+	if err != nil {
+		return err
+	}
 	defer c.client.unlockFile(file)
+	newest := &entry.Snapshot.Stat
 	// Only an open by name shows whether it truncates.
 	switch existing := findView(file.views, handle); {
 	case existing != nil && existing.accepts(c.mode, true, newest):
@@ -305,6 +324,9 @@ func (c *openCall) finishOpen(file *openFile, v *view, opened *session.File, has
 	}
 	open := v.opens[index]
 	open.addFile(opened, c.mode)
+	if c.deny&^open.getDeny() != 0 {
+		open.reservations, c.reservations = append(open.reservations, c.reservations...), nil
+	}
 	open.mode, open.hasChanged = open.mode|c.mode, open.hasChanged || hasChanged
 	open.mayRead.Store(open.mode.hasRead())
 	v.updateMode()
@@ -372,11 +394,11 @@ func (c *compound) downgradeOpen(arguments *nfsv4.OpenDowngrade4args) error {
 		return err
 	}
 	mode := openMode(arguments.ShareAccess & 0xff)
-	if mode == 0 || mode&^open.mode != 0 || arguments.ShareDeny != nfsv4.OPEN4_SHARE_DENY_NONE {
+	if mode == 0 || mode&^open.mode != 0 || arguments.ShareDeny&^open.getDeny() != 0 {
 		return errInvalid
 	}
 	// The downgrade stands in any case, because the descriptor is closed. The CLOSE repeats a failed publication.
-	c.convertError(c.lowerMode(open, mode))
+	c.convertError(cmp.Or(c.lowerMode(open, mode), c.client.lowerDeny(open, arguments.ShareDeny)))
 	c.advanceState(open.state)
 	return nil
 }
@@ -402,7 +424,7 @@ func (c *compound) closeFile(id nfsv4.Stateid4) error {
 	if err != nil {
 		return err
 	}
-	err = c.lowerMode(open, 0)
+	err = cmp.Or(c.lowerMode(open, 0), c.client.lowerDeny(open, nfsv4.OPEN4_SHARE_DENY_NONE))
 	for len(open.locks) > 0 {
 		c.client.removeLockState(open.locks[0])
 	}

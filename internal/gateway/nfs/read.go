@@ -33,8 +33,12 @@ func (c *compound) readFile(arguments *nfsv4.Read4args) error {
 }
 
 func (c *compound) readWithoutOpen(arguments *nfsv4.Read4args) error {
+	err := c.client.checkReservations(c.current.handle.inode, "", readMode, errLocked)
+	if err != nil {
+		return err
+	}
 	if v := c.client.findView(c.current.handle); v != nil && v.getContent() != nil {
-		err := c.user.checkOpenAccess(v.file.GetStat().Attributes, readMode)
+		err = c.user.checkOpenAccess(v.file.GetStat().Attributes, readMode)
 		if err != nil {
 			return err
 		}
@@ -61,6 +65,7 @@ func (c *compound) appendContent(file *session.File, arguments *nfsv4.Read4args)
 		return err
 	}
 	header := len(c.reply.Bytes)
+	c.call.ReserveReply(header + readHeaderBytes + byteCount)
 	c.reply.AppendUint32(0, 0)
 	readCount, err := file.ReadPages(c.user.getCaller(), c.reply.Extend(byteCount), offset)
 	c.reply.Bytes = c.reply.Bytes[:header+readHeaderBytes+readCount]

@@ -15,7 +15,8 @@ import (
 // pages and its uncommitted writes, so a view continues only if its content is known to be what it was:
 //
 //   - A view with a draft gets that draft.
-//   - Without one, it gets the newest revision. Unless that extends the one in its handle, the view is unverified:
+//   - A reader with a stored snapshot gets that: see stored_views.go.
+//   - Any other gets the newest revision. Unless that extends the one in its handle, the view is unverified:
 //     it fails each read and write until a lock, which makes the host drop its pages.
 //   - A view that cannot be continued is lost, and fails each use. Its committed writes are in a conflict copy.
 //   - A lock that the lease does not have is refused, and its user can change nothing until it closes that open.
@@ -33,12 +34,10 @@ func (c *compound) completeReclaim(isForOneFileSystem bool) error {
 	if t == nil {
 		return statusError(nfsv4.NFS4ERR_COMPLETE_ALREADY)
 	}
+	defer c.client.hasFinishedTakeover.Store(true)
 	err := c.finishTakeover(t)
 	if err != nil {
 		c.server.logError("the takeover of an NFS client is incomplete", c.client.hostName, err)
-	}
-	if t.hasContinued.Load() {
-		c.client.lastNameChanges.setDigests(t.nameChanges)
 	}
 	if isTimeout(err) { // Nothing else would end the locks and the drafts that remain.
 		c.client.releaseLease(t.lease)
@@ -56,6 +55,10 @@ func (c *openCall) reclaimOpen() error {
 	}
 	c.creation, c.isReclaim = nil, true
 	t.hasContinued.Store(true)
+	err := c.reclaimReservation(t, handle.inode)
+	if err != nil {
+		return err
+	}
 	file := c.client.lockFile(handle.inode)
 	defer c.client.unlockFile(file)
 	switch existing := findView(file.views, handle); {
@@ -68,7 +71,7 @@ func (c *openCall) reclaimOpen() error {
 		return errStale
 	}
 	v := &view{handle: handle}
-	err := c.continueView(t, v)
+	err = c.continueView(t, v)
 	if isTimeout(err) {
 		return errDelay
 	}
@@ -83,6 +86,9 @@ func (c *openCall) continueView(t *takeover, v *view) error {
 		return c.restoreView(t, v, remains)
 	case err != nil || c.mode.hasWrite() && !t.isContinuous(v.handle):
 		return errIO
+	}
+	if c.restoreStoredView(t, v) {
+		return nil
 	}
 	ref, err := c.locateReclaimedFile(t)
 	if err != nil {

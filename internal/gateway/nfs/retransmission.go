@@ -1,15 +1,17 @@
 package nfs
 
 import (
+	"context"
 	"encoding/binary"
-	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 	"github.com/cespare/xxhash/v2"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/nfs/oncrpc"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -17,27 +19,37 @@ import (
 //
 //  1. The shard stores the call id of the change with its result. That id is made of its session, slot and sequence.
 //  2. After a failure the host retransmits its unanswered requests, and only those. The next gateway refuses their
-//     session, and records the call id of each.
+//     session, and has a shard record the call id of each, since it can fail too.
 //  3. The host repeats them in its new session. One whose call id the inventory has is answered without a change.
 //
 // No other process of the host can take that answer, because the kernel keeps the directory locked meanwhile.
 
-const (
-	maxRefusedCallCount = 65536
-	// refusedCallLifetime is far longer than a takeover.
-	refusedCallLifetime = 2 * callTimeout
-)
+const maxRefusedCallCount = 65536
 
 // refusedCallKey identifies a request apart from its session.
-type refusedCallKey struct {
-	hostName string
-	digest   uint64
+type refusedCallKey struct{ host, digest uint64 }
+
+func (s *Server) getRefusalShard(host uint64) statemachine.ShardID {
+	return statemachine.ShardID(1 + host%uint64(s.Router.ShardCount()))
 }
 
-type refusedCall struct {
-	callID uint64
-	// deadline is on clock.Now.
-	deadline time.Duration
+// expectRepetition notes that the cluster has a record of key, so that other requests need not ask.
+func (s *Server) expectRepetition(key refusedCallKey) {
+	s.refusedCalls.setValue(key, struct{}{})
+	s.lastRefusalDeadline.Store(int64(clock.Now() + namespace.RefusedCallLifetime))
+}
+
+// loadRefusedCalls learns of the requests of hostName that other gateways have refused.
+func (s *Server) loadRefusedCalls(ctx context.Context, hostName string) error {
+	query := &namespace.CallAttempt{Host: xxhash.Sum64String(hostName)}
+	list, err := namespace.ListRefusedCalls.Call(ctx, s.Shards, s.getRefusalShard(query.Host), query)
+	if err != nil {
+		return err
+	}
+	for _, digest := range list.Digests {
+		s.expectRepetition(refusedCallKey{query.Host, digest})
+	}
+	return nil
 }
 
 // makeCallID is never 0.
@@ -65,7 +77,7 @@ func (c *compound) identifyNameChange() (key refusedCallKey, isNameChange bool) 
 		digest := xxhash.New()
 		_, _ = digest.Write(c.operations[:min(len(c.operations), maxArgumentBytes)-len(remaining)+4]) // never fails
 		_, _ = digest.WriteString(names)
-		return refusedCallKey{c.formatHostName(), digest.Sum64() + uint64(c.user.uid)}, true
+		return refusedCallKey{xxhash.Sum64String(c.formatHostName()), digest.Sum64() + uint64(c.user.uid)}, true
 	}
 	return key, false
 }
@@ -89,39 +101,60 @@ func listChangedNames(operation nfsv4.NfsArgop4) (names string, isNameChange boo
 	return "", false
 }
 
-// recordRefusedCall is step 2.
-func (c *compound) recordRefusedCall() {
+// recordRefusedCall is step 2. If it fails, the host must retransmit the call again.
+func (c *compound) recordRefusedCall() error {
+	s := c.server
 	key, isNameChange := c.identifyNameChange()
-	if isNameChange {
-		deadline := clock.Now() + refusedCallLifetime
-		c.server.refusedCalls.setValue(key, refusedCall{c.callID, deadline})
-		c.server.lastRefusalDeadline.Store(int64(deadline))
+	if !isNameChange {
+		return nil
 	}
+	if s.Router.ShardCount() == 0 {
+		return errDelay
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
+	defer cancel()
+	attempt := &namespace.CallAttempt{Host: key.host, Digest: key.digest, CallID: c.callID}
+	_, err := namespace.RecordRefusal.Call(ctx, s.Shards, s.getRefusalShard(key.host), attempt)
+	if err != nil {
+		return errDelay
+	}
+	s.expectRepetition(key)
+	return nil
 }
 
-// takeAppliedCall is step 3. It returns the inode that the earlier attempt of c has created, linked, moved or removed.
-func (c *compound) takeAppliedCall() (inode model.InodeID, hasApplied bool) {
-	if int64(clock.Now()) >= c.server.lastRefusalDeadline.Load() {
-		return 0, false
+// findAppliedCall is step 3. It returns the inode that an earlier attempt of c has created, linked, moved or removed.
+func (c *compound) findAppliedCall() (inode model.InodeID, hasApplied bool, err error) {
+	s := c.server
+	if int64(clock.Now()) >= s.lastRefusalDeadline.Load() {
+		return 0, false, nil
 	}
 	key, _ := c.identifyNameChange()
-	refused, _ := c.server.refusedCalls.takeValue(key)
-	if clock.Now() >= refused.deadline {
-		return 0, false
+	_, isExpected := s.refusedCalls.takeValue(key)
+	if !isExpected {
+		return 0, false, nil
 	}
-	inode, hasApplied = c.client.appliedCalls[refused.callID]
-	if hasApplied {
-		repetitionCounter.Inc()
+	attempt := &namespace.CallAttempt{Host: key.host, Digest: key.digest, CallID: c.callID}
+	refused, err := namespace.RecordRepetition.Call(c.client.remote.NewCallContext(), s.Shards,
+		s.getRefusalShard(key.host), attempt)
+	if err != nil {
+		return 0, false, err
 	}
-	return inode, hasApplied
+	for _, callID := range refused.CallIDs {
+		inode, hasApplied = c.client.appliedCalls[callID]
+		if hasApplied {
+			repetitionCounter.Inc()
+			break
+		}
+	}
+	return inode, hasApplied, nil
 }
 
 // findRepeatedCreation returns the entry at location if the earlier attempt of c has created it, and otherwise nil. If
 // another host has replaced it since, the request counts as having come after that.
 func (c *compound) findRepeatedCreation(location model.Location) (*model.Stat, error) {
-	inode, hasApplied := c.takeAppliedCall()
+	inode, hasApplied, err := c.findAppliedCall()
 	if !hasApplied {
-		return nil, nil
+		return nil, err
 	}
 	entry, err := c.client.core.LookupName(location, remote.LookupOptions{})
 	if err != nil || entry.Stat.Inode != inode {

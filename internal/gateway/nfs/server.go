@@ -9,6 +9,7 @@
 package nfs
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,10 +25,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/nfs/oncrpc"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
@@ -39,6 +42,8 @@ const (
 	procedureNull, procedureCompound = 0, 1
 
 	maxConnectionCount = 8192
+	// requestMemoryBytes bounds the calls and the replies in progress on all connections.
+	requestMemoryBytes = 512 << 20
 	// maxRefusedConnectionCount bounds those of unlisted addresses, which last for refusalTimeout.
 	maxRefusedConnectionCount = 16
 	refusalTimeout            = 2 * time.Second
@@ -62,6 +67,8 @@ type Gateway struct {
 	LeaseDuration  time.Duration
 	// Mux has the handlers of the gateway.
 	Mux *rpc.Mux
+	// Shards calls the state machines as a node.
+	Shards statemachine.Caller
 }
 
 // Server is the NFS service of one gateway.
@@ -71,9 +78,11 @@ type Server struct {
 	Gateway
 	// cookieNames has the entries that listings have returned.
 	cookieNames *boundedMap[cookieKey, string]
-	// refusedCalls has no entry that lasts beyond lastRefusalDeadline, which is on clock.Now.
-	refusedCalls        *boundedMap[refusedCallKey, refusedCall]
+	// refusedCalls has no entry that counts beyond lastRefusalDeadline, which is on clock.Now.
+	refusedCalls        *boundedMap[refusedCallKey, struct{}]
 	lastRefusalDeadline atomic.Int64
+	reservations        reservationCache
+	budget              *oncrpc.Budget
 	tasks               sync.WaitGroup
 	errorLog            rate.Sometimes
 
@@ -97,6 +106,12 @@ type connection struct {
 
 // NewServer listens, and returns nil if config has no export.
 func NewServer(config Config, gateway Gateway) (*Server, error) {
+	s, err := openServer(config, gateway)
+	rpc.Handle(gateway.Mux, checkOpens, pki.RoleNode, s.findConflictingOpen)
+	return s, err
+}
+
+func openServer(config Config, gateway Gateway) (*Server, error) {
 	exports, err := parseExports(config.Exports)
 	if len(exports) == 0 {
 		return nil, err
@@ -107,9 +122,9 @@ func NewServer(config Config, gateway Gateway) (*Server, error) {
 	}
 	registerMetrics()
 	return &Server{
-		exports: exports, listener: listener, Gateway: gateway,
+		exports: exports, listener: listener, Gateway: gateway, budget: oncrpc.NewBudget(requestMemoryBytes),
 		cookieNames: newBoundedMap[cookieKey, string](maxCookieCount), errorLog: rate.Sometimes{Interval: time.Second},
-		refusedCalls: newBoundedMap[refusedCallKey, refusedCall](maxRefusedCallCount),
+		refusedCalls: newBoundedMap[refusedCallKey, struct{}](maxRefusedCallCount),
 		clients:      map[uint64]*client{}, sessions: map[sessionID]*protocolSession{},
 	}, nil
 }
@@ -172,7 +187,7 @@ func (s *Server) serveConnection(ctx context.Context, conn *connection) {
 }
 
 func (s *Server) newProgram(ctx context.Context, conn *connection) *oncrpc.Program {
-	program := &oncrpc.Program{Number: programNumber, Version: programVersion}
+	program := &oncrpc.Program{Number: programNumber, Version: programVersion, Budget: s.budget}
 	if conn.export == nil {
 		return program
 	}
@@ -210,6 +225,7 @@ func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) 
 		return err
 	}
 	mux := rpc.NewMux()
+	rpc.Handle(mux, mountrpc.FlushCloses, pki.RoleNode, c.flushCloses)
 	router := membership.NewRouter(nil, credentials, mux)
 	router.OfferTopology(s.Router.Topology())
 	config := session.Config{
@@ -226,7 +242,11 @@ func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) 
 		router.Close()
 		return err
 	}
-	inventory, err := fetchTakeover(core.Remote().NewCallContext(), core.Remote(), hasContinued)
+	inventory, err := fetchTakeover(core.Remote(), router.ShardCount(), hasContinued)
+	if err == nil && inventory.lease.Name().AdoptionCount > 0 {
+		ctx := core.Remote().NewCallContext()
+		err = cmp.Or(s.loadRefusedCalls(ctx, c.hostName), c.adoptReservations(ctx, inventory))
+	}
 	if err != nil {
 		core.Close()
 		router.Close()
@@ -237,5 +257,7 @@ func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) 
 	c.appliedCalls = inventory.appliedCalls
 	c.core, c.remote, c.router = core, core.Remote(), router
 	c.remote.SetDirectoryObserver(c)
+	c.viewStore.adoptRecords(inventory)
+	c.remote.Go(c.storeViews)
 	return nil
 }

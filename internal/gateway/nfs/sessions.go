@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
@@ -181,8 +182,7 @@ func (c *compound) beginRequest(arguments *nfsv4.Sequence4args) error {
 	found, err := c.findSession(arguments.SaSessionid)
 	switch {
 	case err != nil:
-		c.recordRefusedCall()
-		return err
+		return cmp.Or(c.recordRefusedCall(), err)
 	case arguments.SaSlotid >= uint32(len(found.slots)):
 		return statusError(nfsv4.NFS4ERR_BADSLOT)
 	case c.operationCount > found.limits.CaMaxoperations:

@@ -20,6 +20,7 @@ const (
 	errDelay        = statusError(nfsv4.NFS4ERR_DELAY)
 	errInvalid      = statusError(nfsv4.NFS4ERR_INVAL)
 	errIO           = statusError(nfsv4.NFS4ERR_IO)
+	errLocked       = statusError(nfsv4.NFS4ERR_LOCKED)
 	errNoSpace      = statusError(nfsv4.NFS4ERR_NOSPC)
 	errNotOwner     = statusError(nfsv4.NFS4ERR_PERM)
 	errNotSupported = statusError(nfsv4.NFS4ERR_NOTSUPP)

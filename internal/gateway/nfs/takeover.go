@@ -2,7 +2,6 @@ package nfs
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
 // No gateway replicates the state of its clients. The cluster has the lease of a host with its locks and drafts, and
@@ -31,8 +31,9 @@ type takeover struct {
 	// hasContinued means that the host has shown state of another gateway. Otherwise it has mounted afresh.
 	hasContinued atomic.Bool
 	locks        map[model.InodeID][]protocol.HeldLock
-	nameChanges  []uint64
+	reservations []*namespace.Reservation
 	appliedCalls map[uint64]model.InodeID
+	storedViews  map[fileHandle]*protocol.StoredView
 
 	mutex sync.Mutex
 	// drafts and creations have what no open has taken. refusedDrafts belong to opens that could not be continued.
@@ -41,19 +42,24 @@ type takeover struct {
 	hasDraft              map[model.InodeID]bool
 }
 
-func fetchTakeover(ctx context.Context, transport *remote.Client, hasContinued bool) (*takeover, error) {
+func fetchTakeover(transport *remote.Client, shardCount int, hasContinued bool) (*takeover, error) {
 	t := &takeover{
 		lease: transport.GetLease(), locks: map[model.InodeID][]protocol.HeldLock{},
 		creations: map[model.InodeID]*protocol.CreatedFile{}, hasDraft: map[model.InodeID]bool{},
 	}
 	t.hasContinued.Store(hasContinued)
-	inventory, err := transport.FetchInventory(ctx, t.lease)
+	inventory, err := transport.FetchInventory(transport.NewCallContext(), t.lease)
 	if t.lease.IsFenced() {
 		return t, nil
 	}
-	t.nameChanges, t.appliedCalls = inventory.NameChanges, map[uint64]model.InodeID{}
+	t.appliedCalls = map[uint64]model.InodeID{}
 	for _, applied := range inventory.AppliedCalls {
 		t.appliedCalls[applied.CallID] = applied.Inode
+	}
+	t.storedViews = map[fileHandle]*protocol.StoredView{}
+	for _, stored := range inventory.StoredViews {
+		handle, _ := decodeFields(stored.Handle, shardCount) // A gateway has encoded it.
+		t.storedViews[handle] = &stored
 	}
 	for _, held := range inventory.Locks {
 		t.locks[held.File.Inode] = append(t.locks[held.File.Inode], held)
@@ -169,7 +175,7 @@ func (c *compound) finishTakeover(t *takeover) (err error) {
 	for _, request := range unlocks {
 		err = cmp.Or(c.client.remote.LowerLock(c.client.remote.NewCallContext(), t.lease, request), err)
 	}
-	return err
+	return cmp.Or(err, c.client.replaceReservations(t.reservations))
 }
 
 func (c *compound) publishRemains(remains session.Remains) error {

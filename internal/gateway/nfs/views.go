@@ -98,7 +98,7 @@ func (v *view) accepts(mode openMode, truncates bool, newest *model.Stat) bool {
 	case mode == readWriteMode && v.getMode() == readWriteMode:
 		return true // SQLite needs the connections of a process to share their cache and their locks.
 	}
-	// The appenders of one host must agree on the size, and no OPEN shows O_APPEND. Any other change is shared with none.
+	// The appenders of one host must agree on the size, and no OPEN shows O_APPEND. No other change is joined.
 	return v.getMode().hasWrite() && !truncates && revision >= newest.Revision && (isNeverSaved || !v.isEditing())
 }
 

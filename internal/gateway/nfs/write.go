@@ -107,11 +107,15 @@ func (c *compound) changeContent(id nfsv4.Stateid4, change func(*view) error) er
 
 // changeWithoutOpen serves truncate(2), and clients that write without an open. v may be nil.
 func (c *compound) changeWithoutOpen(v *view, change func(*view) error) error {
+	err := c.client.checkReservations(c.current.handle.inode, "", writeMode, errLocked)
+	if err != nil {
+		return err
+	}
 	if v != nil && (v.getContent() == nil || !v.getMode().hasWrite()) { // Its readers must keep their snapshot.
 		return c.client.redirectOpen(v.handle)
 	}
 	if v != nil {
-		err := c.user.checkOpenAccess(v.file.GetStat().Attributes, writeMode)
+		err = c.user.checkOpenAccess(v.file.GetStat().Attributes, writeMode)
 		if err == nil {
 			err = change(v)
 		}

@@ -16,8 +16,9 @@ type Link struct {
 	sockets map[net.Conn]struct{}
 	// resumed is closed unless the link is paused.
 	resumed chan struct{}
-	// marker is that of DropRepliesAfter, or nil. dropsReplies means that a request has had it.
+	// onMarker runs under mutex before the next request that has marker, unless that is nil.
 	marker       []byte
+	onMarker     func()
 	dropsReplies bool
 }
 
@@ -63,7 +64,19 @@ func (l *Link) Resume() {
 func (l *Link) DropRepliesAfter(marker []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.marker = marker
+	l.marker, l.onMarker = marker, func() { l.dropsReplies = true }
+}
+
+// PauseAt calls Pause before the next request that has marker, and then closes isPaused.
+func (l *Link) PauseAt(marker []byte) (isPaused <-chan struct{}) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	paused := make(chan struct{})
+	l.marker, l.onMarker = marker, func() {
+		l.resumed = make(chan struct{})
+		close(paused)
+	}
+	return paused
 }
 
 // SetTarget closes the connections, and leads the next ones to target. With "" they lead nowhere.
@@ -114,7 +127,8 @@ type pausedWriter struct {
 func (w pausedWriter) Write(data []byte) (int, error) {
 	w.link.mutex.Lock()
 	if !w.isReply && w.link.marker != nil && bytes.Contains(data, w.link.marker) {
-		w.link.dropsReplies = true
+		w.link.marker = nil
+		w.link.onMarker()
 	}
 	resumed, isDropped := w.link.resumed, w.isReply && w.link.dropsReplies
 	w.link.mutex.Unlock()

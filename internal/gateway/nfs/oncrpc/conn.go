@@ -5,6 +5,7 @@ package oncrpc
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -21,11 +22,17 @@ const (
 	// writeTimeout frees the replies to a peer that has stopped reading.
 	writeTimeout    = time.Minute
 	readBufferBytes = 16 << 10
+	// recordTimeout frees the budget of a record that its peer does not finish.
+	recordTimeout = 30 * time.Second
+	// lastingWorkerCount is the number of workers that stay while their connection is idle.
+	lastingWorkerCount = 16
 )
 
 // Program is the service at one end of a connection.
 type Program struct {
 	Number, Version uint32
+	// Budget is nil if only MaxConcurrentCalls limits the calls.
+	Budget *Budget
 	// Serve appends the results of call to reply. They are dropped unless it returns rpcv2.SUCCESS. If Serve is nil,
 	// each call is refused as unauthorized.
 	Serve func(call *Call, reply *Buffer) rpcv2.AcceptStat
@@ -37,6 +44,8 @@ type Conn struct {
 	done       chan struct{}
 	writeMutex sync.Mutex
 	lastCallID atomic.Uint32
+	// callCount is the number of received calls whose replies have not been sent.
+	callCount atomic.Int32
 	// replies maps the id of each call in progress to a channel with room for its reply.
 	replies sync.Map
 }
@@ -61,64 +70,110 @@ func (c *Conn) Serve(program *Program) error {
 	defer c.socket.Close()
 	defer workers.Wait()
 	defer close(c.done)
-	// A worker outlives its call, because a new goroutine would have to grow its stack again.
-	calls, workerCount := make(chan *Buffer), 0
+	calls, workerTokens := make(chan receivedCall), make(chan struct{}, MaxConcurrentCalls)
 	defer close(calls)
 	reader := bufio.NewReaderSize(c.socket, readBufferBytes)
 	for {
-		record, err := c.readCall(reader)
+		call, err := c.readCall(reader, program.Budget)
 		if err != nil {
 			return err
 		}
+		c.callCount.Add(1)
 		select {
-		case calls <- record:
+		case calls <- call:
 			continue
 		default:
 		}
-		if workerCount < MaxConcurrentCalls {
-			workerCount++
+		select {
+		case calls <- call:
+		case workerTokens <- struct{}{}:
+			// The first workers outlive their calls, because a new goroutine would have to grow its stack again.
+			isLasting := len(workerTokens) <= lastingWorkerCount
 			workers.Go(func() {
-				for record := range calls {
-					c.answerCall(program, record)
+				defer func() { <-workerTokens }()
+				for hasCall := true; hasCall; call, hasCall = receiveCall(calls, isLasting) {
+					c.answerCall(program, &call)
 				}
 			})
 		}
-		calls <- record
 	}
+}
+
+// receivedCall is a record with its part of the budget.
+type receivedCall struct {
+	record *Buffer
+	charge charge
+}
+
+func receiveCall(calls <-chan receivedCall, waits bool) (call receivedCall, hasCall bool) {
+	if waits {
+		call, hasCall = <-calls
+		return call, hasCall
+	}
+	select {
+	case call, hasCall = <-calls:
+	default:
+	}
+	return call, hasCall
 }
 
 // readCall returns the next call, and delivers the replies that precede it.
-func (c *Conn) readCall(reader io.Reader) (*Buffer, error) {
+func (c *Conn) readCall(reader *bufio.Reader, budget *Budget) (receivedCall, error) {
 	for {
-		record := takeBuffer()
-		err := ReadRecord(reader, record)
+		received, err := c.readChargedRecord(reader, budget)
 		if err != nil {
-			return nil, err
+			return received, err
 		}
-		input := Decoder{Bytes: record.Bytes}
+		input := Decoder{Bytes: received.record.Bytes}
 		callID, messageType := input.ReadUint32(), rpcv2.MsgType(input.ReadUint32())
-		switch {
-		case input.HasFailed || messageType != rpcv2.CALL && messageType != rpcv2.REPLY:
-			return nil, fmt.Errorf("%w: it is neither a call nor a reply", ErrMalformed)
-		case messageType == rpcv2.CALL:
-			return record, nil
+		if !input.HasFailed && messageType == rpcv2.CALL {
+			return received, nil
+		}
+		received.charge.release()
+		if input.HasFailed || messageType != rpcv2.REPLY {
+			return received, fmt.Errorf("%w: it is neither a call nor a reply", ErrMalformed)
 		}
 		waiter, isAwaited := c.replies.LoadAndDelete(callID)
 		if isAwaited {
-			waiter.(chan *Buffer) <- record
+			waiter.(chan *Buffer) <- received.record
 		}
 	}
 }
 
-func (c *Conn) answerCall(program *Program, record *Buffer) {
+func (c *Conn) readChargedRecord(reader *bufio.Reader, budget *Budget) (received receivedCall, err error) {
+	mark, err := reader.Peek(markBytes)
+	if err != nil {
+		return received, err
+	}
+	recordBytes := MaxRecordBytes // Further fragments can follow.
+	if header := binary.BigEndian.Uint32(mark); header&lastFragmentFlag != 0 {
+		recordBytes = int(header &^ lastFragmentFlag)
+	}
+	received.charge = budget.chargeCall(recordBytes, c.callCount.Load() < freeCallCount)
+	if budget != nil && reader.Buffered() < markBytes+recordBytes {
+		defer time.AfterFunc(recordTimeout, func() { c.socket.Close() }).Stop()
+	}
+	received.record = takeBuffer()
+	err = ReadRecord(reader, received.record)
+	if err != nil {
+		received.charge.release()
+	}
+	return received, err
+}
+
+func (c *Conn) answerCall(program *Program, call *receivedCall) {
+	defer call.charge.release()
+	defer c.callCount.Add(-1)
 	reply := takeBuffer()
-	program.AnswerRecord(record.Bytes, reply)
-	record.release()
+	program.answerRecord(call.record.Bytes, reply, &call.charge)
+	call.record.release()
 	c.sendRecord(reply)
 }
 
 // AnswerRecord appends room for a record mark to reply, and then the answer to the call in record.
-func (p *Program) AnswerRecord(record []byte, reply *Buffer) {
+func (p *Program) AnswerRecord(record []byte, reply *Buffer) { p.answerRecord(record, reply, nil) }
+
+func (p *Program) answerRecord(record []byte, reply *Buffer, held *charge) {
 	input := Decoder{Bytes: record}
 	reply.AppendUint32(0, input.ReadUint32(), uint32(rpcv2.REPLY))
 	input.ReadUint32() // the message type
@@ -130,7 +185,7 @@ func (p *Program) AnswerRecord(record []byte, reply *Buffer) {
 	if call == nil {
 		return
 	}
-	call.RecordBytes = len(record)
+	call.RecordBytes, call.charge = len(record), held
 	headerEnd := len(reply.Bytes)
 	appendAcceptance(reply, rpcv2.SUCCESS)
 	result := p.Serve(call, reply)

@@ -80,6 +80,7 @@ type Call struct {
 	Arguments   Decoder
 	// RecordBytes is the size of the whole request.
 	RecordBytes int
+	charge      *charge
 }
 
 // parseCall decodes what follows the message type. If it refuses the call, it appends that answer and returns nil.

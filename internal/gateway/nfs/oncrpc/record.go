@@ -18,13 +18,15 @@ const (
 	lastFragmentFlag = 1 << 31
 	// growthBytes is the most memory that a peer gets for bytes that it has only announced.
 	growthBytes = 64 << 10
+	// A buffer starts with smallBufferBytes, and takes the full size once it exceeds maxGrownBytes.
+	smallBufferBytes, maxGrownBytes = 4 << 10, 2 * growthBytes
 )
 
 // Buffer collects the XDR encoding of a record.
 type Buffer struct{ Bytes []byte }
 
 // The pools are separate, so that small records do not keep large buffers in use.
-var smallBuffers, largeBuffers = newPool(4 << 10), newPool(markBytes + MaxRecordBytes)
+var smallBuffers, largeBuffers = newPool(smallBufferBytes), newPool(markBytes + MaxRecordBytes)
 
 func newPool(capacity int) *sync.Pool {
 	return &sync.Pool{New: func() any { return &Buffer{make([]byte, 0, capacity)} }}
@@ -84,7 +86,7 @@ func (b *Buffer) SetUint32(offset int, value uint32) {
 // Extend appends byteCount bytes and returns them. They can hold an earlier record, so the caller must overwrite them.
 func (b *Buffer) Extend(byteCount int) []byte {
 	start, end := len(b.Bytes), len(b.Bytes)+byteCount
-	if end > cap(b.Bytes) && end > 2*growthBytes {
+	if end > cap(b.Bytes) && end > maxGrownBytes {
 		large := largeBuffers.Get().(*Buffer)
 		b.Bytes, large.Bytes = append(large.Bytes, b.Bytes...), b.Bytes
 		large.release()

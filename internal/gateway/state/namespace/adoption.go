@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 // The home of a claimed host's leases records which client has claimed it last. A new claimant adopts the lease if that
@@ -53,6 +54,8 @@ var (
 	ClaimHost = statemachine.NewCommand[ClaimCommand, LeaseRecord](1161, "namespace.claim_host")
 	// ListInventory returns the locks, the never-saved files and the drafts that a lease has on the shard.
 	ListInventory = statemachine.NewQuery[InventoryQuery, protocol.Inventory](1162, "namespace.list_inventory")
+	// CheckStandby fails if another host can be waiting for the end of the lease, as far as the shard knows.
+	CheckStandby = statemachine.NewQuery[protocol.LeaseRequest, wire.Empty](1343, "namespace.check_standby")
 
 	leaseAdopted = statemachine.NewMessage[protocol.LeaseRequest](1163, "namespace.lease_adopted")
 )
@@ -60,6 +63,10 @@ var (
 func registerAdoption(registry *statemachine.Registry) {
 	ClaimHost.Handle(registry, claimHost)
 	ListInventory.Handle(registry, listInventory)
+	CheckStandby.Handle(registry, checkStandby)
+	StoreViews.Handle(registry, storeViews)
+	registerRefusedCalls(registry)
+	registerReservations(registry)
 	leaseAdopted.Handle(registry, recordAdoption)
 }
 
@@ -89,6 +96,18 @@ func claimHost(txn *statemachine.Txn, command *ClaimCommand) (lease *LeaseRecord
 	sweepClaims(txn, key)
 	kv.SetRecord(txn, key, &ClaimRecord{claim.Boot, claim.Claimant, lease.Epoch, txn.Time})
 	return lease, nil
+}
+
+func checkStandby(view *statemachine.View, request *protocol.LeaseRequest) (*wire.Empty, error) {
+	lease := GetLease(view, request.Epoch)
+	if lease == nil || lease.Fenced || lease.RefusesRenewals {
+		return nil, newFencedError(request.Epoch)
+	}
+	hasName := slices.ContainsFunc(listProvisionalEntries(view, lease.Epoch), (*Entry).isExclusiveName)
+	if hasName || HasLocks(view, lease.Epoch) || len(loadReservations(view, lease.Epoch).Reservations) > 0 {
+		return nil, status.Errorf(status.WouldBlock, "lease epoch %d excludes other hosts", lease.Epoch)
+	}
+	return nil, nil
 }
 
 func sweepClaims(txn *statemachine.Txn, start []byte) {
@@ -149,6 +168,7 @@ func listInventory(view *statemachine.View, query *InventoryQuery) (*protocol.In
 	}
 	if request.LastDraftID == 0 {
 		addLocksAndNames(view, epoch, inventory)
+		inventory.StoredViews = listStoredViews(view, epoch)
 		err = addNameChanges(view, epoch, inventory)
 	}
 	if err != nil {
@@ -197,32 +217,25 @@ func addNameChanges(reader kv.Reader, epoch model.LeaseEpoch, inventory *protoco
 		case result.Reply.Outcome != protocol.OutcomeLate:
 			applied := protocol.AppliedCall{CallID: result.CallID, Inode: result.Reply.Snapshot.Stat.Inode}
 			inventory.AppliedCalls = append(inventory.AppliedCalls, applied)
-			if result.NameChange != 0 {
-				inventory.NameChanges = append(inventory.NameChanges, result.NameChange)
-			}
 		}
 		return err == nil
 	})
 	return err
 }
 
-// identifyNameChange returns the Result.NameChange and the Result.CallID of command. Only those of NFS hosts have any.
-func identifyNameChange(command Mutation) (digest, callID uint64) {
+// getCallID returns the Result.CallID of command.
+func getCallID(command Mutation) uint64 {
 	switch command := command.(type) {
 	case *CreateCommand:
-		callID = command.Request.CallID
+		return command.Request.CallID
 	case *LinkCommand:
-		callID = command.Request.CallID
+		return command.Request.CallID
 	case *RemoveCommand:
-		if request := &command.Request; request.CallID != 0 {
-			return protocol.DigestNameChange(request.Location, model.Location{}), request.CallID
-		}
+		return command.Request.CallID
 	case *RenameCommand:
-		if request := &command.Request; request.CallID != 0 {
-			return protocol.DigestNameChange(request.Source, request.Target), request.CallID
-		}
+		return command.Request.CallID
 	}
-	return 0, callID
+	return 0
 }
 
 // describe separates the changes of d from their base again.

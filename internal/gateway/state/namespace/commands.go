@@ -112,8 +112,6 @@ type Result struct {
 	MovedObject uint64
 	// UncheckedDirectory, with StepRetry, asks the gateway to give that directory the prefix of its current path.
 	UncheckedDirectory model.InodeID
-	// NameChange is the protocol.DigestNameChange of a stored removal or rename, and otherwise 0.
-	NameChange uint64
 	// CallID is that of a stored request that has one.
 	CallID uint64
 }

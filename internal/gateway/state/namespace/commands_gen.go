@@ -1549,8 +1549,8 @@ func (z *RenameQueue) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint32(o, z.NextAttempt)
@@ -1588,7 +1588,6 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "UncheckedDirectory")
 		return
 	}
-	o = msgp.AppendUint64(o, z.NameChange)
 	o = msgp.AppendUint64(o, z.CallID)
 	return
 }
@@ -1736,14 +1735,6 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.NameChange, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "NameChange")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "CallID")
@@ -1778,7 +1769,7 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Unordered.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.SourcePrefix) + msgp.Uint64Size + z.UncheckedDirectory.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.SourcePrefix) + msgp.Uint64Size + z.UncheckedDirectory.Msgsize() + msgp.Uint64Size
 	return
 }
 

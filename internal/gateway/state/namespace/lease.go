@@ -64,7 +64,7 @@ func checkLeaseRecord(reader kv.Reader, lease *LeaseRecord, epoch model.LeaseEpo
 
 func acquireLease(txn *statemachine.Txn, request *LeaseRecord) (*LeaseRecord, error) {
 	lease := &LeaseRecord{Epoch: model.MakeLeaseEpoch(txn.Shard, kv.Increment(txn, []byte{tableLeaseCounter})), Host: request.Host, Duration: request.Duration}
-	lease.HasDeadlines = request.HasDeadlines
+	lease.HasDeadlines, lease.IsClaimed = request.HasDeadlines, request.IsClaimed
 	leaseRegistered.Broadcast(txn, lease)
 	txn.Emit(LeaseAcquired{*lease})
 	return lease, nil
@@ -140,6 +140,8 @@ func retireLease(txn *statemachine.Txn, request *FenceOutcome) {
 	txn.Delete(kv.MakeKey(tableLease, uint64(request.Epoch)))
 	txn.Delete(makeActivityKey(request.Epoch))
 	keepDrafts(txn, request.Epoch)
+	deleteStoredViews(txn, request.Epoch)
+	txn.Delete(makeReservationKey(request.Epoch))
 	for _, entry := range listProvisionalEntries(txn, request.Epoch) {
 		settleProvisional(txn, entry)
 	}

@@ -270,4 +270,6 @@ type LeaseRecord struct {
 	RefusesRenewals bool
 	// AdoptionCount is that of protocol.Lease.
 	AdoptionCount uint32
+	// IsClaimed means that the lease is that of an NFS host.
+	IsClaimed bool
 }

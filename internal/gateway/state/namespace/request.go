@@ -92,7 +92,7 @@ func applyOnce[M Mutation](apply func(*statemachine.Txn, M) (*Result, error)) fu
 			return result, nil
 		}
 		result.Sequence, result.NextAttempt = id.Sequence, origin.Attempt+1
-		result.NameChange, result.CallID = identifyNameChange(command)
+		result.CallID = getCallID(command)
 		kv.SetRecord(txn, makeSlotKey(id), result)
 		return result, nil
 	}
@@ -101,8 +101,7 @@ func applyOnce[M Mutation](apply func(*statemachine.Txn, M) (*Result, error)) fu
 // finishRequest replaces the StepInProgress result of id, unless the lease or the slot has moved on.
 func finishRequest(txn *statemachine.Txn, id model.RequestID, result *Result) {
 	if stored := getResult(txn, id); stored != nil && stored.Sequence == id.Sequence {
-		result.Sequence, result.NextAttempt, result.NameChange = stored.Sequence, stored.NextAttempt, stored.NameChange
-		result.CallID = stored.CallID
+		result.Sequence, result.NextAttempt, result.CallID = stored.Sequence, stored.NextAttempt, stored.CallID
 		kv.SetRecord(txn, makeSlotKey(id), result)
 	}
 	txn.Raise(makeSlotSignal(id))

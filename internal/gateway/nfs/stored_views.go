@@ -1,0 +1,184 @@
+package nfs
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// A handle is too short for the extents of its revision, so a takeover could not continue a reader whose file has been
+// replaced. The server therefore stores the snapshot of each read-only view that two samples in a row have seen. A
+// short open costs nothing, and a host at most one command for each sample.
+//
+// Invariant: no reply shows the host a view whose handle has a stored snapshot of another revision.
+
+// These bound what one host stores, and so the inventory of its lease.
+const (
+	maxStoredViewBytes = 256 << 10
+	maxStoredBytes     = 8 << 20
+)
+
+// viewStore describes the stored snapshots of one client.
+type viewStore struct {
+	// records is replaced under mutex, and never changed. It includes those whose request has an unknown outcome.
+	records atomic.Pointer[map[fileHandle]viewRecord]
+
+	// mutex is held during a request. lease has the records, and sequence orders the requests.
+	mutex    sync.Mutex
+	lease    *remote.Lease
+	sequence uint64
+}
+
+type viewRecord struct {
+	revision  model.Revision
+	byteCount int
+}
+
+func (s *viewStore) getRecords() map[fileHandle]viewRecord {
+	if records := s.records.Load(); records != nil {
+		return *records
+	}
+	return nil
+}
+
+// adoptRecords precedes the first request of the client.
+func (s *viewStore) adoptRecords(t *takeover) {
+	records := map[fileHandle]viewRecord{}
+	for handle, stored := range t.storedViews {
+		records[handle] = viewRecord{stored.Snapshot.Stat.Revision, stored.Msgsize()}
+	}
+	s.lease = t.lease
+	s.records.Store(&records)
+}
+
+// storeViews runs for the life of the core of c.
+func (c *client) storeViews() {
+	var previous map[*view]model.Revision
+	clock.Repeat(c.remote.Context(), draftSampleInterval, func() bool {
+		if !c.hasFinishedTakeover.Load() {
+			return true
+		}
+		current := map[*view]model.Revision{}
+		var stable []*view
+		for _, v := range c.listAllViews() {
+			if v.getContent() == nil || v.getMode() != readMode {
+				continue
+			}
+			current[v] = v.file.GetStat().Revision
+			if current[v] > 0 && previous[v] == current[v] {
+				stable = append(stable, v)
+			}
+		}
+		previous = current
+		_ = c.replaceReservations(nil)  // It repeats a removal that has timed out.
+		_ = c.updateStoredViews(stable) // Without a record a takeover is still safe.
+		return true
+	})
+}
+
+// updateStoredViews removes each record whose view has ended or advanced, and stores those of added that have none.
+func (c *client) updateStoredViews(added []*view) error {
+	s := &c.viewStore
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if lease := c.remote.GetLease(); lease != s.lease || lease.IsFenced() { // The end of a lease deletes its records.
+		s.lease = lease
+		s.records.Store(nil)
+	}
+	request, kept, byteCount := &protocol.StoreViewsRequest{}, map[fileHandle]viewRecord{}, 0
+	for handle, record := range s.getRecords() {
+		if c.isRecordCurrent(handle, record) {
+			kept[handle], byteCount = record, byteCount+record.byteCount
+		} else {
+			request.RemovedHandles = append(request.RemovedHandles, handle.appendFields(nil))
+		}
+	}
+	possible := maps.Collect(maps.All(s.getRecords()))
+	for _, v := range added {
+		_, hasRecord := possible[v.handle]
+		if hasRecord || len(possible) >= protocol.MaxStoredViewCount || byteCount >= maxStoredBytes {
+			continue
+		}
+		stored := protocol.StoredView{Handle: v.handle.appendFields(nil), File: v.file.GetFileRef()}
+		stored.Snapshot = v.file.GetSavedSnapshot()
+		record := viewRecord{stored.Snapshot.Stat.Revision, stored.Msgsize()}
+		if record.byteCount <= maxStoredViewBytes {
+			request.Added, byteCount = append(request.Added, stored), byteCount+record.byteCount
+			kept[v.handle], possible[v.handle] = record, record
+		}
+	}
+	if s.lease.IsFenced() || len(request.Added)+len(request.RemovedHandles) == 0 {
+		return nil
+	}
+	// A view that advances from here on finds its record. One that has advanced since its snapshot gets none.
+	s.records.Store(&possible)
+	request.Added = slices.DeleteFunc(request.Added, func(stored protocol.StoredView) bool {
+		handle, _ := decodeFields(stored.Handle, c.router.ShardCount())
+		return !c.isRecordCurrent(handle, kept[handle])
+	})
+	return c.sendStoredViews(request, kept)
+}
+
+func (c *client) isRecordCurrent(handle fileHandle, record viewRecord) bool {
+	v := c.findView(handle)
+	return v != nil && v.getContent() != nil && !v.getMode().hasWrite() && v.file.GetStat().Revision == record.revision
+}
+
+// checkStoredView follows each operation, which can have advanced or opened the view of the current file handle.
+func (c *compound) checkStoredView() error {
+	if c.client == nil {
+		return nil
+	}
+	handle := c.current.handle
+	record, isStored := c.client.viewStore.getRecords()[handle]
+	if !isStored || c.client.findView(handle) == nil || c.client.isRecordCurrent(handle, record) {
+		return nil
+	}
+	return c.client.removeStoredView(handle)
+}
+
+// removeStoredView spares the other records, since the host can have yet to reclaim their views.
+func (c *client) removeStoredView(handle fileHandle) error {
+	s := &c.viewStore
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	kept := maps.Clone(s.getRecords())
+	delete(kept, handle)
+	request := &protocol.StoreViewsRequest{RemovedHandles: [][]byte{handle.appendFields(nil)}}
+	return c.sendStoredViews(request, kept)
+}
+
+// sendStoredViews sends request, after which the lease has records. It requires the mutex of the viewStore.
+func (c *client) sendStoredViews(request *protocol.StoreViewsRequest, records map[fileHandle]viewRecord) error {
+	s := &c.viewStore
+	s.sequence++
+	request.Epoch = s.lease.Epoch()
+	request.Sequence = protocol.GetFirstSequence(s.lease.Name().AdoptionCount) + s.sequence
+	_, err := remote.Call(c.remote.NewCallContext(), c.remote, mountrpc.StoreViews, request)
+	c.remote.NoteFencing(s.lease, err)
+	if err != nil && !s.lease.IsFenced() {
+		return err
+	}
+	s.records.Store(&records)
+	storedSnapshotCounter.Add(float64(len(request.Added)))
+	return nil
+}
+
+// restoreStoredView reports whether it has given v, which is read-only, the content that the inventory has for it.
+func (c *openCall) restoreStoredView(t *takeover, v *view) bool {
+	stored := t.storedViews[v.handle]
+	// The reclaim of a lock would advance it, without the host dropping its pages.
+	isLocked := len(t.locks[v.handle.inode]) > 0
+	if stored == nil || isLocked || c.mode != readMode || c.checkAccess(stored.Snapshot.Stat.Attributes) != nil {
+		return false
+	}
+	v.file = c.client.core.RestoreReader(c.user.getCaller(), stored.File, stored.Snapshot)
+	return true
+}
