@@ -114,10 +114,10 @@ func TestProgramsSurviveTakeovers(t *testing.T) {
 	require.Empty(t, f.listConflictCopies())
 }
 
-// injectFaults takes the gateway of one host away at a time, until stressDuration has passed.
+// injectFaults takes the gateway of one host away at a time, until stressDuration has passed or a program has failed.
 func (f *fixture) injectFaults(hosts []*host, random *rand.Rand) (faultCount int) {
 	faults, gatewayIndexes := strings.Split(*stressFaults, ","), []int{0, 1}
-	for start := time.Now(); time.Since(start) < *stressDuration; faultCount++ {
+	for start := time.Now(); time.Since(start) < *stressDuration && !f.Failed(); faultCount++ {
 		time.Sleep(time.Duration(500+random.IntN(1500)) * time.Millisecond)
 		failedIndex := gatewayIndexes[random.IntN(len(hosts))]
 		gateway, fault := f.cluster.Gateways[failedIndex], faults[random.IntN(len(faults))]

@@ -207,3 +207,35 @@ func (f *fixture) waitForHealthyNodes() {
 	output, err := command.CombinedOutput()
 	require.NoError(f, err, "%s", output)
 }
+
+func TestLateClaimOfAnotherGatewayCostsTheHostNothing(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("report", "previous")
+	ctx, owner := t.Context(), nfsv4.ClientOwner4{CoOwnerid: []byte(f.name)}
+	current := f.moveClient(nil, owner, 0)
+	directory := f.lookupPath(current, f.name)
+	file, err := current.OpenFile(ctx, directory, makeOpen("report", nfsv4.OPEN4_SHARE_ACCESS_BOTH))
+	require.NoError(t, err)
+	require.NoError(t, file.WriteBytes(ctx, []byte("PREV"), 0))
+
+	// The host has sent this CREATE_SESSION earlier, and has given it up.
+	f.moveClient(current, owner, 1)
+	requireStatus(t, nfsv4.NFS4ERR_BADSESSION, file.WriteBytes(ctx, []byte("PREV"), 0))
+	f.moveClient(current, owner, 0)
+
+	// Nor does a gateway continue its earlier state for a host that returns without showing a session.
+	conn, err := nfsclient.Dial(ctx, f.cluster.Info.NFSAddresses[1])
+	require.NoError(t, err)
+	defer conn.Close()
+	returned, err := conn.CreateSession(ctx, owner)
+	if errors.Is(err, nfsclient.StatusError(nfsv4.NFS4ERR_STALE_CLIENTID)) {
+		returned, err = conn.CreateSession(ctx, owner)
+	}
+	require.NoError(t, err)
+	file, err = returned.OpenFile(ctx, file.Handle,
+		nfsv4.Open4args{ShareAccess: nfsv4.OPEN4_SHARE_ACCESS_BOTH, Claim: &nfsv4.OpenClaim4_CLAIM_PREVIOUS{}})
+	require.NoError(t, err)
+	require.NoError(t, file.WriteBytes(ctx, []byte("IOUS"), 4))
+	require.NoError(t, file.Close(ctx))
+	f.requireContent("report", "PREVIOUS")
+}

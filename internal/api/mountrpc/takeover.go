@@ -16,3 +16,6 @@ var StoreViews = rpc.NewMethod[protocol.StoreViewsRequest, wire.Empty](1340, "mo
 // FlushCloses is called by a gateway on the connection of an NFS host. It succeeds once the file's closes that the host
 // has sent before the call have been published.
 var FlushCloses = rpc.NewMethod[model.FileRef, wire.Empty](1342, "mount.flush_closes")
+
+// LookupInProcess is Lookup without a directory lease, for the core of an NFS host in the leader's own process.
+var LookupInProcess = rpc.NewMethod[protocol.LookupRequest, protocol.LookupReply](1350, "mount.lookup_in_process")

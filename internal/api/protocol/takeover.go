@@ -16,6 +16,9 @@ import (
 // adoptionShift leaves a request slot 2^40 sequence numbers between two adoptions.
 const adoptionShift = 40
 
+// DetailAdopted is the detail of a status.Fenced whose lease lives on under another client.
+const DetailAdopted = 1
+
 // GetFirstSequence returns the least model.RequestID.Sequence that a lease accepts after adoptionCount adoptions.
 func GetFirstSequence(adoptionCount uint32) uint64 { return uint64(adoptionCount) << adoptionShift }
 

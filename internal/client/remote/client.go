@@ -58,7 +58,7 @@ type Config struct {
 	AwaitHost func(context.Context) error
 	// Claim, if not nil, adopts the lease that the host has through another Client. Close then leaves it for the next.
 	Claim *protocol.HostClaim
-	// LocalGateway, if not nil, reaches a gateway in this process as this host. It serves only reads of content.
+	// LocalGateway, if not nil, reaches a gateway in this process as this host. It serves only reads and lookups.
 	LocalGateway *rpc.Conn
 }
 

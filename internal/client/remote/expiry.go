@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -45,6 +46,9 @@ func (l *Lease) IsOrPrecedes(epoch model.LeaseEpoch) bool {
 func (c *Client) NoteFencing(held *Lease, err error) {
 	if !status.Is(err, status.Fenced) || errors.Is(err, ErrLockLost) {
 		return
+	}
+	if status.GetDetail(err) == protocol.DetailAdopted { // This precedes every failure that the expiry causes.
+		c.isSuperseded.Store(true)
 	}
 	c.expiryMutex.Lock()
 	defer c.expiryMutex.Unlock()

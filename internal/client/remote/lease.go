@@ -194,7 +194,9 @@ func (c *Client) acquireLease(ctx context.Context) (*protocol.Lease, error) {
 	request := &protocol.AcquireLeaseRequest{Shard: statemachine.ShardID(1 + rand.IntN(c.router.ShardCount()))}
 	c.addClaim(request)
 	terms, err := Call(ctx, c, mountrpc.AcquireLease, request)
-	c.isSuperseded.Store(status.Is(err, status.Stale))
+	if status.Is(err, status.Stale) {
+		c.isSuperseded.Store(true)
+	}
 	if err != nil {
 		return nil, err
 	}

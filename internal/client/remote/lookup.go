@@ -66,6 +66,10 @@ func (c *Client) LookupName(ctx context.Context, location model.Location, option
 func (c *Client) fetchEntry(
 	ctx context.Context, location model.Location, options LookupOptions,
 ) (reply *protocol.LookupReply, isChecked bool, err error) {
+	reply = c.lookupInProcess(ctx, location, options)
+	if reply != nil {
+		return reply, false, nil
+	}
 	intent := options.Open
 	if !options.NeedsContent && (intent == nil || !intent.IsWriter) {
 		reply = c.lookupInPage(location, intent != nil && intent.NeedsBytes)

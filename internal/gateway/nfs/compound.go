@@ -75,6 +75,9 @@ func (c *compound) run() rpcv2.AcceptStat {
 			return rpcv2.SUCCESS
 		}
 	}
+	if c.slot != nil && c.client.isSuperseded() {
+		result = c.refuseSupersededSession(countOffset + 4)
+	}
 	c.reply.SetUint32(start, uint32(result))
 	c.reply.SetUint32(countOffset, c.operationIndex)
 	if c.slot != nil {

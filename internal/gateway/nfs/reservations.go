@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
-	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
@@ -109,18 +108,11 @@ func (s *Server) findConflictingOpen(
 	clients = slices.DeleteFunc(clients, func(c *client) bool { return !c.isConfirmed })
 	s.mutex.Unlock()
 	for _, c := range clients {
-		if c.hasConflictingOpen(added) && c.hasLease(ctx) {
+		if c.hasConflictingOpen(added) && c.hasLease() {
 			return nil, status.Errorf(status.WouldBlock, "host %q has the file open", c.hostName)
 		}
 	}
 	return nil, nil
-}
-
-// hasLease is false for a silent host, and for one that has moved to another gateway.
-func (c *client) hasLease(ctx context.Context) bool {
-	lease := c.remote.GetLease()
-	_, err := remote.Call(ctx, c.remote, mountrpc.RenewLease, lease.Name())
-	return !status.Is(err, status.Fenced)
 }
 
 func (c *client) hasConflictingOpen(added *namespace.Reservation) bool {

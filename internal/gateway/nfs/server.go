@@ -98,7 +98,7 @@ type connection struct {
 	*oncrpc.Conn
 	address netip.Addr
 	export  *export
-	// hasUnknownSession means that the peer has used a session of another gateway since it last created one here.
+	// hasUnknownSession means that the peer has shown state of another gateway since it last created a session here.
 	hasUnknownSession atomic.Bool
 	// destroyedSession, if not nil, is the last one that the peer has ended. The mutex of the server guards it.
 	destroyedSession *sessionID

@@ -50,6 +50,7 @@ type slot struct {
 func (c *compound) createSession(arguments *nfsv4.CreateSession4args) error {
 	owner, err := c.findClient(arguments.CsaClientid)
 	if err != nil {
+		c.conn.hasUnknownSession.Store(true) // A failure can have interrupted an earlier takeover.
 		return err
 	}
 	owner.creationMutex.Lock()
@@ -59,7 +60,9 @@ func (c *compound) createSession(arguments *nfsv4.CreateSession4args) error {
 	switch fore := &arguments.CsaForeChanAttrs; {
 	case arguments.CsaSequence == owner.creationSequence && owner.lastCreation != nil:
 		return c.appendResults(owner.lastCreation)
-	case owner.core != nil && c.conn.hasUnknownSession.Load(): // The host has been at another gateway meanwhile.
+	case owner.core != nil && (c.conn.hasUnknownSession.Load() || !owner.hasLease()):
+		// The host has been at another gateway meanwhile.
+		c.conn.hasUnknownSession.Store(true)
 		c.server.mutex.Lock()
 		defer c.server.mutex.Unlock()
 		c.server.removeClient(owner, keptLease)

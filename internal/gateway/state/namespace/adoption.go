@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -151,7 +152,8 @@ func checkRequestLease(reader kv.Reader, id *model.RequestID, host string) error
 
 // NewAdoptedError returns the error for a client that has lost epoch to another.
 func NewAdoptedError(epoch model.LeaseEpoch) error {
-	return status.Errorf(status.Fenced, "another gateway has adopted lease epoch %d", epoch)
+	message := fmt.Sprintf("another gateway has adopted lease epoch %d", epoch)
+	return &status.Error{Code: status.Fenced, Message: message, Detail: protocol.DetailAdopted}
 }
 
 func listInventory(view *statemachine.View, query *InventoryQuery) (*protocol.Inventory, error) {
