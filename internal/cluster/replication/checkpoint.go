@@ -2,6 +2,7 @@ package replication
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -9,9 +10,10 @@ import (
 )
 
 const (
-	// A checkpoint starts after checkpointSegments segments or checkpointInterval, which bounds the replay at a restart.
-	checkpointSegments = 8
-	checkpointInterval = 20 * time.Second
+	// A checkpoint starts after a number of segments or an interval, which bound the replay at a restart. Both are
+	// random, because replicas write the same log, and a quorum should not be busy with checkpoints at the same time.
+	minCheckpointSegments, maxCheckpointSegments = 7, 11
+	minCheckpointInterval, maxCheckpointInterval = 15 * time.Second, 20 * time.Second
 	// The log keeps minRetainedSegments for a future leader's followers, and more for a follower that is
 	// known to lag. A live follower may be receiving a snapshot, which is useless if the log moves past it.
 	minRetainedSegments     = 2
@@ -23,19 +25,23 @@ const (
 
 type checkpointState struct {
 	isRunning bool
-	// These fields describe the start of the last checkpoint.
-	time    time.Duration
-	segment uint32
+	// The next checkpoint starts at dueTime or dueSegment.
+	dueTime    time.Duration
+	dueSegment uint32
 }
 
 // tickCheckpoint makes the applied state durable from time to time, so that the log can be truncated.
 func (rt *Runtime) tickCheckpoint() {
 	_, segment := rt.storage.log.GetSegmentRange()
 	last := &rt.checkpoint
-	if last.isRunning || segment < last.segment+checkpointSegments && rt.now < last.time+checkpointInterval {
+	if last.isRunning || segment < last.dueSegment && rt.now < last.dueTime {
 		return
 	}
-	*last = checkpointState{isRunning: true, time: rt.now, segment: segment}
+	*last = checkpointState{
+		isRunning:  true,
+		dueTime:    rt.now + minCheckpointInterval + rand.N(maxCheckpointInterval-minCheckpointInterval),
+		dueSegment: segment + minCheckpointSegments + rand.Uint32N(maxCheckpointSegments-minCheckpointSegments+1),
+	}
 	flushedIndexes, needsSync := map[*replica]uint64{}, false
 	for _, replica := range rt.getReplicas() {
 		flushedIndexes[replica] = 0

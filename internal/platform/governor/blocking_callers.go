@@ -14,8 +14,8 @@ const (
 	// processor even if the monitor thread is late.
 	blockingProcessorCount = 512
 	blockingMonitorSlack   = 2 * time.Millisecond
-	// blockingHeadroomBytes makes collections rare, because with so many processors each takes about 20 ms.
-	blockingHeadroomBytes  = 512 << 20
+	// blockingHeadroomBytes makes collections rare, because with so many processors each takes every core for 20 to 80 ms.
+	blockingHeadroomBytes  = 2 << 30
 	blockingSampleInterval = time.Second
 )
 
@@ -24,7 +24,7 @@ const (
 func StartForBlockingCallers() (stop func()) {
 	const initialSlack, minPercent = 0, 100 // For 0 the kernel restores the thread's initial value.
 	g := &Governor{liveHeap: []metrics.Sample{{Name: "/gc/heap/live:bytes"}}}
-	keepHeadroom := func() { g.setGCPercent(max(int(100*blockingHeadroomBytes/g.readLiveBytes()), minPercent)) }
+	keepHeadroom := func() { g.collectEarly(max(int(100*blockingHeadroomBytes/g.readLiveBytes()), minPercent)) }
 	previousPercent := debug.SetGCPercent(minPercent)
 	previousCount := runtime.GOMAXPROCS(max(blockingProcessorCount, runtime.GOMAXPROCS(0)))
 	runtime.GC() // The first collection starts a worker for each processor, which is slow.

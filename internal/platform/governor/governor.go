@@ -28,6 +28,8 @@ const (
 	// The heap may grow by these amounts between collections.
 	idleHeadroomBytes = 10 << 20
 	busyHeadroomBytes = 32 << 20
+	// minHeapBytes is the live heap that the runtime assumes at least.
+	minHeapBytes = 4 << 20
 	// Below quietCores the heap changes slowly.
 	quietCores              = 0.05
 	quietHeapSampleInterval = time.Second
@@ -118,7 +120,7 @@ func chooseProcessorCount(current int, usedCores float64) int {
 }
 
 func chooseGCPercent(liveBytes uint64, isBusy bool) int {
-	const minHeapBytes, minPercent = 4 << 20, 10
+	const minPercent = 10
 	liveBytes = max(liveBytes, minHeapBytes)
 	if isBusy {
 		return max(int(100*busyHeadroomBytes/liveBytes), 2*minPercent)

@@ -51,7 +51,7 @@ func StartForNode(policy NodePolicy) (stop func()) {
 			}
 			peakCores = max(g.measureUsedCores(), peakDecay*peakCores)
 			g.setProcessorCount(policy.chooseProcessorCount(g.processorCount, peakCores))
-			g.setGCPercent(chooseNodeGCPercent(g.readLiveBytes(), peakCores))
+			g.collectEarly(chooseNodeGCPercent(g.readLiveBytes(), peakCores))
 		}
 	})
 	return func() {
