@@ -94,14 +94,7 @@ func init() {
 		}
 		return results.BuildReport(), os.WriteFile(resultsPath, encoded, 0o644)
 	})
-	command.Flags().IntVar(&inProcessHostCount, "in-process-hosts", 0,
-		"bypass FUSE: instead of mounts, run this many hosts inside the generator")
-	command.MarkFlagsMutuallyExclusive("hosts", "in-process-hosts")
-	command.PreRun = func(*cobra.Command, []string) {
-		if inProcessHostCount != 0 {
-			target.config.Hosts = 0
-		}
-	}
+	addInProcessHostsFlag(command, target, &inProcessHostCount)
 	command.Flags().StringVar(&resultsPath, "results", "", "also write the histograms and the timeline to this `file`, for bench merge")
 
 	benchCommand.AddCommand(&cobra.Command{
@@ -131,4 +124,16 @@ func mergeClaimsResults(command *cobra.Command, paths []string) error {
 		return err
 	}
 	return printBenchReport(command.OutOrStdout(), total.BuildReport())
+}
+
+// addInProcessHostsFlag suits a benchmark of target whose only use of the mounts is the claims workload.
+func addInProcessHostsFlag(command *cobra.Command, target *benchTarget, hostCount *int) {
+	command.Flags().IntVar(hostCount, "in-process-hosts", 0,
+		"bypass FUSE: instead of mounts, run this many hosts inside the generator")
+	command.MarkFlagsMutuallyExclusive("hosts", "in-process-hosts")
+	command.PreRun = func(*cobra.Command, []string) {
+		if *hostCount != 0 {
+			target.config.Hosts = 0
+		}
+	}
 }

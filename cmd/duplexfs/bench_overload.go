@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -25,17 +26,26 @@ func init() {
 }
 
 func init() {
-	var coreCount int
+	var coreCount, inProcessHostCount int
+	var fileFactor, objectFactor float64
 	command := &cobra.Command{
-		Use:     "overload",
-		Short:   "Run more of the claims workload than the gateways can serve, and record goodput and memory",
-		Example: "  duplexfs bench overload --hosts 40 --stores 1 --sparse --gateway-cores 1 --load 0.1 --duration 5m",
+		Use:   "overload",
+		Short: "Run more of the claims workload than the gateways can serve, and record goodput and memory",
+		Example: `  duplexfs bench overload --hosts 40 --stores 1 --sparse --gateway-cores 1 --load 0.1 --duration 5m
+  duplexfs bench overload --in-process-hosts 100 --stores 1 --sparse --gateway-cores 1 --load 0.03 --surge 8`,
 	}
-	addClaimsBenchmark(command, func(ctx context.Context, config claims.Config) (any, error) {
-		config.DropsLateActions = true
-		return scenario.RunOverload(ctx, config, coreCount)
+	target := addClaimsBenchmark(command, func(ctx context.Context, config claims.Config) (any, error) {
+		config.DropsLateActions, config.InProcessHostCount = true, inProcessHostCount
+		if fileFactor == 0 && objectFactor == 0 {
+			return scenario.RunOverload(ctx, config, coreCount)
+		}
+		return scenario.RunSurge(ctx, config, coreCount, cmp.Or(fileFactor, 1), cmp.Or(objectFactor, fileFactor))
 	})
 	addGatewayCoresFlag(command, &coreCount)
+	addInProcessHostsFlag(command, target, &inProcessHostCount)
+	command.Flags().Float64Var(&fileFactor, "surge", 0,
+		"multiply the load by this factor from a sixth to two thirds of the run, and measure the recovery")
+	command.Flags().Float64Var(&objectFactor, "object-surge", 0, "another factor for PUTs and GETs (default --surge)")
 }
 
 func addGatewayCoresFlag(command *cobra.Command, coreCount *int) {

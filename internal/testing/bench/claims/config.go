@@ -72,6 +72,8 @@ type Config struct {
 	ReportIncident func(duration time.Duration, err error)
 	// DropsLateActions makes an action that cannot start in time count as dropped, instead of as failed.
 	DropsLateActions bool
+	// Surge, if not nil, needs DropsLateActions.
+	Surge *Surge
 	// OwnsProcess lets the run change settings of the Go runtime during the load.
 	OwnsProcess bool
 	// PinsHosts runs each mount, and the calls of its host, on one core during the load.
@@ -115,7 +117,7 @@ func (c *Config) validate() error {
 	case c.estimateActionCount() > maxActionCount:
 		return fmt.Errorf("the load and the duration give %.0f actions per generator, expected at most %d", c.estimateActionCount(), maxActionCount)
 	}
-	return nil
+	return c.Surge.validate()
 }
 
 func (c *Config) getHostCount() int { return cmp.Or(c.InProcessHostCount, len(c.Cluster.Mounts)) }
@@ -129,7 +131,7 @@ func (c *Config) getRates() (rates [actionKindCount]float64) {
 		if c.ActionRates != nil {
 			rate = float64(c.ActionRates[definition.name])
 		}
-		rates[kind] = rate / float64(c.GeneratorCount)
+		rates[kind] = rate * c.Surge.getFactor(actionKind(kind)) / float64(c.GeneratorCount)
 	}
 	return rates
 }

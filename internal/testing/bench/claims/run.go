@@ -240,7 +240,7 @@ func (g *generator) reportIncident(finished action, err error) {
 }
 
 func (e *execution) measureAction() error {
-	if e.queueDelay > maxQueueDelay {
+	if e.queueDelay > e.config.Surge.getMaxQueueDelay() {
 		if e.config.DropsLateActions {
 			atomic.AddInt64(&e.results.DroppedActions, 1)
 			return nil
@@ -250,7 +250,9 @@ func (e *execution) measureAction() error {
 	e.selectLoadClient()
 	err := e.performAction()
 	if err == nil {
-		e.results.recordAction(e.kind, e.offset, e.getElapsed()-e.offset)
+		latency := e.getElapsed() - e.offset
+		e.results.recordAction(e.kind, e.offset, latency)
+		e.config.Surge.recordAction(e.action, latency)
 	}
 	if e.kind == statAction {
 		e.results.StartDelay.Record(e.queueDelay)

@@ -104,6 +104,9 @@ func generateSchedule(config *Config) iter.Seq[action] {
 			for remainder := random.Float64() * totalRate; next.kind < actionKindCount-1 && remainder >= rates[next.kind]; next.kind++ {
 				remainder -= rates[next.kind]
 			}
+			if config.Surge.omitsAction(next, random) {
+				continue
+			}
 			switch next.kind {
 			case statAction, readAction, listAction, getAction:
 				next.rank = drawReadRank()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,7 @@ type OverloadReport struct {
 }
 
 // RunOverload runs the claims workload while all gateways share coreCount cores, or all cores if that is 0.
+// If the run owns its process, all other processes use the remaining cores.
 func RunOverload(ctx context.Context, config claims.Config, coreCount int) (*OverloadReport, error) {
 	allCores, err := bench.ListCores()
 	if err != nil {
@@ -39,6 +41,11 @@ func RunOverload(ctx context.Context, config claims.Config, coreCount int) (*Ove
 			group.Go(func() error { return otherWork(ctx) })
 		}
 		err := setAffinity(gateways, allCores[:coreCount])
+		if config.OwnsProcess && coreCount > 0 && coreCount < len(allCores) {
+			others := listOtherProcesses(config.Cluster)
+			err = errors.Join(err, setAffinity(others, allCores[coreCount:]))
+			defer func() { _ = setAffinity(others, allCores) }() // The remaining checks work on any cores.
+		}
 		report.PrivateMiBTrend = sampleMemory(ctx, config.Cluster, config.Duration/10)
 		return errors.Join(err, setAffinity(gateways, allCores), group.Wait())
 	}
@@ -50,11 +57,20 @@ func RunOverload(ctx context.Context, config claims.Config, coreCount int) (*Ove
 	return report, nil
 }
 
+// listOtherProcesses returns the generator and the processes of info other than gateways.
+func listOtherProcesses(info *devcluster.Info) []devcluster.NodeInfo {
+	processes := append([]devcluster.NodeInfo{{PID: os.Getpid()}}, info.Stores...)
+	for _, mount := range info.Mounts {
+		processes = append(processes, devcluster.NodeInfo{PID: mount.PID})
+	}
+	return processes
+}
+
 func setAffinity(nodes []devcluster.NodeInfo, cores []int) error {
 	for _, node := range nodes {
 		err := bench.SetProcessCores(node.PID, cores)
 		if err != nil {
-			return fmt.Errorf("--gateway-cores needs the gateways on this machine: %w", err)
+			return fmt.Errorf("--gateway-cores needs the cluster on this machine: %w", err)
 		}
 	}
 	return nil
