@@ -57,14 +57,19 @@ func Run(ctx context.Context, config *Config) error {
 	config.Node.Registry = statemachine.NewRegistry()
 	chunkref.Register(config.Node.Registry)
 	state.Register(config.Node.Registry)
+	gate := load.NewGate()
+	config.Node.IsShortOfCPU = gate.IsLimiting
 	node, err := shard.NewNode(ctx, config.Node)
 	if err != nil {
 		return err
 	}
-	return errors.Join(runServices(ctx, config, node, client, auditLog), node.Close())
+	return errors.Join(runServices(ctx, config, node, client, auditLog, gate), node.Close())
 }
 
-func runServices(ctx context.Context, config *Config, node *shard.Node, client *bucket.Client, auditLog *auditlog.Log) error {
+func runServices(
+	ctx context.Context, config *Config, node *shard.Node, client *bucket.Client, auditLog *auditlog.Log,
+	gate *load.Gate,
+) error {
 	chunks, err := chunk.Open(node)
 	if err != nil {
 		return err
@@ -73,6 +78,7 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 	contents := content.NewService(client, chunks, config.ContentCacheBytes, diskCache)
 	directories := resolver.New(node)
 	syncer := reconcile.New(config.Sync, reconcile.Dependencies{
+		Gate: gate,
 		Node: node, Bucket: client, Content: contents, Resolver: directories, OrderWrites: mountserver.ClockReader{Node: node}.OrderWrites,
 	})
 	meter := &load.Meter{}
@@ -81,6 +87,7 @@ func runServices(ctx context.Context, config *Config, node *shard.Node, client *
 		Root:          namespace.RootSettings{Attributes: config.Sync.Defaults.Directory, KeyLimit: keymap.MaxKeyBytes - len(client.GetPrefix())},
 		LeaseDuration: config.LeaseDuration, PinInterval: chunk.PinInterval, HasLateExports: syncer.HasLateExports,
 		Bucket:         client,
+		Gate:           gate,
 		CheckOwnership: func() error { return client.GetOwnership().Refusal },
 	})
 	nfsServer, err := nfs.NewServer(config.NFS, nfs.Gateway{

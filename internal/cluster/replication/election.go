@@ -168,6 +168,7 @@ func (r *replica) startElection() {
 	r.postponeElection(preVoteRetryDelay)
 	r.releaseFollowers(lostTerm)
 	if !r.runtime.isWriteStalled() && r.mayElect(r.getLastPosition()) {
+		campaignCount.Inc()
 		r.stepLocal(raftpb.MsgHup)
 	}
 }

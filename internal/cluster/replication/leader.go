@@ -112,7 +112,7 @@ func (r *replica) transferIfDiskIsSlow() {
 	runtime, current := r.runtime, r.leadership
 	if runtime.IsStorageImpaired() {
 		r.transferToAny()
-	} else if r.hardState.Commit == r.dispatchedIndex || !runtime.isWriteStalled() && runtime.writer.lastDuration < degradedWriteDuration {
+	} else if r.hardState.Commit == r.dispatchedIndex || !runtime.isWriteStalled() && !runtime.isWriteDegraded() {
 		current.degradedTicks = max(0, current.degradedTicks-1)
 	} else if current.degradedTicks++; current.degradedTicks > maxDegradedTicks || runtime.isWriteStalled() {
 		if current.degradedTicks > maxDegradedTicks {

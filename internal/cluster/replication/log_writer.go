@@ -129,4 +129,9 @@ func (rt *Runtime) isWriteStalled() bool {
 	return rt.writer.isWriting && rt.now-rt.writer.startTime >= slowWriteDuration
 }
 
+// isWriteDegraded does not blame the disk for a duration that includes long waits for a processor.
+func (rt *Runtime) isWriteDegraded() bool {
+	return rt.writer.lastDuration >= degradedWriteDuration && (rt.config.IsShortOfCPU == nil || !rt.config.IsShortOfCPU())
+}
+
 func (rt *Runtime) isDiskSlow() bool { return rt.isWriteStalled() || rt.now < rt.writer.slowUntil }

@@ -11,6 +11,7 @@ var (
 	writeSetCount   = newCounter("write_sets_applied_total", "Entries that this node applied by copying the writes of their leader.")
 	frameCount      = newCounter("frames_sent_total", "Frames sent to other nodes.")
 	electionCount   = newCounter("elections_won_total", "Terms in which this node became a leader.")
+	campaignCount   = newCounter("campaigns_total", "Attempts of this node to replace a leader that was silent.")
 	snapshotCount   = newCounter("snapshots_installed_total", "Snapshots that this node received and installed.")
 	diskResetCount  = newCounter("disk_resets_total", "Times that the data directory was found old or corrupted.")
 	logByteCount    = newCounter("log_bytes_total", "Bytes of records written to the log.")

@@ -73,6 +73,8 @@ type Config struct {
 	LaterVoters map[GroupID][]NodeID
 	// PollOldReads, if set, is disk.FS.PollOldReads.
 	PollOldReads func() bool
+	// IsShortOfCPU, if set, reports whether goroutines wait long for a processor.
+	IsShortOfCPU func() bool
 
 	// Tests lower segmentBytes to force log truncation.
 	segmentBytes int

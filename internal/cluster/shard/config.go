@@ -51,6 +51,8 @@ type Config struct {
 
 	// OverlayBytes is that of replication.Config. The default is 3/8 of CacheBytes, up to maxOverlayBytes.
 	OverlayBytes int64
+	// IsShortOfCPU is that of replication.Config.
+	IsShortOfCPU func() bool
 	// Scope is the membership.Topology.Scope that this node is configured for.
 	Scope string
 	// Registry holds the state machines. NewNode adds its own operations, so each node needs its

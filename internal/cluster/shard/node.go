@@ -251,6 +251,7 @@ func (n *Node) Run(ctx context.Context) error {
 		Witnesses:    n.witnesses,
 		LaterVoters:  n.laterVoters,
 		PollOldReads: n.fs.PollOldReads,
+		IsShortOfCPU: n.config.IsShortOfCPU,
 	})
 	if err != nil {
 		return err

@@ -166,6 +166,7 @@ func (s *Status) addAdvice(replies []membership.Reply[nodeStatus]) {
 // assessCluster sets s.Assessment from the other fields and the replies of the gateways that answered.
 func (s *Status) assessCluster(topology *membership.Topology, replies []membership.Reply[nodeStatus]) {
 	s.addTransferProblems(replies)
+	isOverloaded := s.addOverloadProblems(replies)
 	hasSkippedMessages := slices.ContainsFunc(replies, func(reply membership.Reply[nodeStatus]) bool {
 		return reply.Response.HasSkippedMessages
 	})
@@ -207,6 +208,7 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 	} else {
 		s.addAction(hasAbsentNode, "Until then, restart no other gateway. Use duplexfs node remove for one that is gone for good.")
 	}
+	s.addAction(isOverloaded, "Add gateways or cores, or lower the load. duplexfs top names the busiest hosts.")
 	s.addAction(s.HasCutLink, "Restore the network between the gateways that cannot connect.")
 	for _, reply := range replies {
 		report := &reply.Response.Sync

@@ -83,6 +83,7 @@ type Client struct {
 	defaultKMSKey atomic.Pointer[string]
 	isUnversioned atomic.Bool
 	isQueuePaused atomic.Bool
+	awaitFeedTurn func(context.Context) error
 	hasObjectLock atomic.Bool
 	// ownership is nil unless SetOwnership has been called.
 	ownership atomic.Pointer[Ownership]

@@ -83,6 +83,9 @@ type queueMessage struct {
 // SetQueuePaused makes ConsumeFeed leave the messages of the queue to other consumers.
 func (c *Client) SetQueuePaused(isPaused bool) { c.isQueuePaused.Store(isPaused) }
 
+// SetFeedGate must precede ConsumeFeed, which then calls awaitTurn before each receive from the queue.
+func (c *Client) SetFeedGate(awaitTurn func(context.Context) error) { c.awaitFeedTurn = awaitTurn }
+
 func (q *queueConsumer) run(ctx context.Context) {
 	q.errorLog.Interval = 10 * time.Second
 	q.handlerSlots = semaphore.NewWeighted(maxHandlerCount)
@@ -138,6 +141,12 @@ func (q *queueConsumer) receiveBatches(ctx context.Context) {
 
 // dispatchBatch receives a batch once a handler is free, and starts to handle it.
 func (q *queueConsumer) dispatchBatch(ctx context.Context) (messageBatch, error) {
+	if q.client.awaitFeedTurn != nil {
+		err := q.client.awaitFeedTurn(ctx)
+		if err != nil {
+			return messageBatch{}, err
+		}
+	}
 	weight := q.handlerWeight.Load()
 	if err := q.handlerSlots.Acquire(ctx, weight); err != nil {
 		return messageBatch{}, err

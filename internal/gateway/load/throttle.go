@@ -30,7 +30,7 @@ const (
 	// The limit is lifted after maxIdleCount intervals without a paced mutation.
 	maxIdleCount = 10
 
-	probeInterval      = 2 * time.Millisecond
+	sampleInterval     = 2 * time.Millisecond
 	maxSchedulingDelay = 3 * time.Millisecond
 )
 
@@ -80,9 +80,9 @@ func NewThrottle(meter *Meter, hasLateExports func() bool) *Throttle {
 func measureSchedulingDelay() (longest time.Duration) {
 	for end := clock.Now() + controlInterval; clock.Now() < end; {
 		start := clock.Now()
-		time.Sleep(probeInterval)
+		time.Sleep(sampleInterval)
 		runtime.Gosched() // a goroutine that a timer has woken overtakes the run queue
-		longest = max(longest, clock.Now()-start-probeInterval)
+		longest = max(longest, clock.Now()-start-sampleInterval)
 	}
 	return longest
 }

@@ -51,6 +51,10 @@ func handleTransfer[Request, Response any](s *Server, method rpc.Method[Request,
 	serve func(context.Context, *rpc.Conn, *Request) (*Response, error)) {
 	duration := callSeconds.WithLabelValues(method.Name)
 	measure := func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
+		err := s.awaitAdmission(ctx, conn, method.ID, request)
+		if err != nil {
+			return nil, err
+		}
 		start := time.Now()
 		response, err := serve(ctx, conn, request)
 		duration.Observe(time.Since(start).Seconds())

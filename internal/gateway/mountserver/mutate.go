@@ -70,7 +70,8 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 	streak.beginCall()
 	defer streak.endCall()
 	isAlone := c.loneHost.recordMutation(id.Epoch)
-	m.isUrgent = streak.countMutation() || isAlone || c.delaysLockWaiter(m)
+	// In an overload every host has a streak, and the rounds that they share save more time than they cost.
+	m.isUrgent = streak.countMutation() && c.Gate.IsOpen() || isAlone || c.delaysLockWaiter(m)
 	for {
 		result, err := namespace.FollowRenames(ctx, origin, location, func(statemachine.ShardID) (*namespace.Result, error) {
 			return c.proposeMutation(ctx, m)

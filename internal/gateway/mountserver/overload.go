@@ -2,54 +2,79 @@ package mountserver
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
-	"duplexfs.dev/duplexfs/internal/api/dirlease"
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
-	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/gateway/load"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
-	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
+// The CPU time of calls on all gateways, with the work that follows them. Only their ratios matter.
 const (
-	// maxUngatedCount is the number of calls in progress up to which a gateway is certainly not overloaded.
-	maxUngatedCount = 64
-	// callCost exceeds that of an import, because hosts can wait and object clients do not.
-	callCost         = 8
-	renewalSlotCount = 1 << 13
+	lookupCost   = 50 * time.Microsecond
+	readCost     = 150 * time.Microsecond
+	mutationCost = 600 * time.Microsecond
+	// byteCost is that of one byte of a transfer.
+	byteCost = time.Nanosecond
 )
 
-// callGate queues new calls while the gateway is short of CPU.
-type callGate struct {
-	gate      workqueue.Gate
-	callCount atomic.Int32
-	// renewalPeriods has, by a hash of host and shard, the period in which a lookup last counted as a renewal.
-	renewalPeriods [renewalSlotCount]atomic.Int64
+// awaitAdmission delays a new call of a host while the gateway is short of CPU.
+func (s *Server) awaitAdmission(ctx context.Context, conn *rpc.Conn, method rpc.MethodID, request any) error {
+	// A waiter that had not reached AwaitLock when its turn came would delay all that follow it.
+	if s.Gate.IsOpen() || conn.Identity().Role == pki.RoleNode || method == mountrpc.AwaitLock.ID {
+		return nil
+	}
+	class, cost := s.classifyRequest(request)
+	if cost == 0 {
+		return nil
+	}
+	return s.Gate.AwaitTurn(ctx, class, conn.Identity().Name, cost)
 }
 
-func (g *callGate) beginCall() (mayBeOverloaded bool) { return g.callCount.Add(1) > maxUngatedCount }
-
-// awaitAdmission exempts inline calls, which share one core, unless each will check the bucket.
-func (s *Server) awaitAdmission(ctx context.Context, method rpc.MethodID, host string, shard statemachine.ShardID) {
-	if rpc.IsInline(ctx) && !s.isFeedStale() || s.calls.claimRenewal(method, host, shard, clock.Now()) {
-		return
+// classifyRequest returns a cost of 0 for a call that must never wait, such as one that keeps or ends a lease.
+func (s *Server) classifyRequest(request any) (class load.Class, cost time.Duration) {
+	switch request := request.(type) {
+	case *protocol.LookupRequest, *protocol.ProgressReport:
+		return load.ClassHost, lookupCost
+	case *protocol.GetFileRequest:
+		return s.classifyRead(request.File), lookupCost
+	case *protocol.FileLookupRequest, *protocol.ReadDirectoryRequest, *protocol.PageRequest,
+		*protocol.EarlyCheckRequest:
+		return load.ClassHost, readCost
+	case *protocol.ReadExtentRequest:
+		return s.classifyRead(request.File), readCost + time.Duration(min(request.Extent.Length, rpc.MaxMessageBytes))*byteCost
+	case *protocol.WriteChunkRequest:
+		return load.ClassHost, mutationCost + time.Duration(len(request.Data))*byteCost
+	case *protocol.SaveRequest:
+		if request.Locked || request.Unlock != nil {
+			return load.ClassLockHolder, mutationCost
+		}
+		return load.ClassHost, mutationCost
+	case *protocol.LockRequest:
+		if request.Lock.Mode == model.LockNone || request.Cancel {
+			return load.ClassLockHolder, mutationCost
+		}
+		return load.ClassHost, mutationCost
+	case *protocol.CreateRequest, *protocol.LinkRequest, *protocol.SetAttributesRequest, *protocol.RemoveRequest,
+		*protocol.RenameRequest, *protocol.RemovalWithPage:
+		return load.ClassHost, mutationCost
 	}
-	rpc.LeavePoller(ctx)
-	s.calls.gate.AwaitTurn(callCost)
+	return load.ClassHost, 0
 }
 
-func (g *callGate) endCall() { g.callCount.Add(-1) }
-
-// claimRenewal reports whether a call keeps a lease or a lock alive, and so must not queue. A directory
-// lease that has expired on arrival would make the host look up every directory of every path.
-func (g *callGate) claimRenewal(method rpc.MethodID, host string, shard statemachine.ShardID, now time.Duration) bool {
-	if method == mountrpc.Lookup.ID {
-		period := int64(now / (dirlease.Duration / 2))
-		return g.renewalPeriods[(xxhash.Sum64String(host)+uint64(shard))%renewalSlotCount].Swap(period) != period
+// classifyRead assumes that the reader of a file whose lock has waiters is its holder.
+func (s *Server) classifyRead(file model.FileRef) load.Class {
+	class, home := load.ClassHost, file.Location.Directory.Home()
+	if int(home) <= s.Node.ShardCount() {
+		_ = s.Node.ReadLocal(home, func(view *statemachine.View) { // Without a replica the answer is unknown.
+			if hasLockWaiter(view, file.Inode) {
+				class = load.ClassLockHolder
+			}
+		})
 	}
-	return method == mountrpc.RenewLease.ID || method == mountrpc.TraceFiles.ID
+	return class
 }

@@ -56,6 +56,7 @@ type Config struct {
 	LeaseDuration time.Duration
 	PinInterval   time.Duration
 	Load          *load.Meter
+	Gate          *load.Gate
 	// HasLateExports, if not nil, makes an export backlog throttle the busiest hosts.
 	HasLateExports func() bool
 	// CheckOwnership, if not nil, fails while the cluster is known not to own its prefix.
@@ -68,7 +69,6 @@ type Config struct {
 type Server struct {
 	Config
 	terms       shard.TermRegistry[term]
-	calls       callGate
 	earlyChecks earlyCheckTable
 	streaks     streakTable
 	loneHost    loneHostDetector
@@ -142,10 +142,10 @@ func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request,
 	duration := callSeconds.WithLabelValues(method.Name)
 	rpc.Handle(s.Node.Mux(), method, allowedRoles, func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
 		shardID := any(request).(protocol.Routed).GetShard()
-		if s.calls.beginCall() {
-			s.awaitAdmission(ctx, method.ID, conn.Identity().Name, shardID)
+		err := s.awaitAdmission(ctx, conn, method.ID, request)
+		if err != nil {
+			return nil, err
 		}
-		defer s.calls.endCall()
 		term, err := s.getServingTerm(shardID)
 		if err != nil {
 			return nil, err

@@ -91,10 +91,12 @@ func (c *call) delaysLockWaiter(m *mutation) (hasWaiter bool) {
 		}
 	}
 	if inode != 0 {
-		_ = c.term.leader.ReadLocal(func(view *statemachine.View) {
-			record := locks.LoadRecord(view, inode)
-			hasWaiter = record != nil && len(record.Waiters) > 0
-		})
+		_ = c.term.leader.ReadLocal(func(view *statemachine.View) { hasWaiter = hasLockWaiter(view, inode) })
 	}
 	return hasWaiter
+}
+
+func hasLockWaiter(view *statemachine.View, inode model.InodeID) bool {
+	record := locks.LoadRecord(view, inode)
+	return record != nil && len(record.Waiters) > 0
 }

@@ -47,7 +47,10 @@ func (s *Service) AdmitExport(
 		}
 	}
 	if backlog := s.workers.backlog; !backlog.HasCapacity(fileSize) {
-		if err := s.waitAsLeader(ctx, shard, func(ctx context.Context) error { return backlog.AwaitCapacity(ctx, fileSize) }); err != nil {
+		startTime := clock.Now()
+		err := s.waitAsLeader(ctx, shard, func(ctx context.Context) error { return backlog.AwaitCapacity(ctx, fileSize) })
+		s.backlogWaits.RecordWait(clock.Now()-startTime, clock.Now())
+		if err != nil {
 			return err
 		}
 	}

@@ -113,4 +113,6 @@ type NodeStatus struct {
 	// CheckDelay is how long the oldest check for lost events has been due. CheckRate is Config.CheckRate.
 	CheckDelay time.Duration
 	CheckRate  int
+	// CPUWait and BacklogWait are the mean waits of calls for CPU and for the export backlog in an overload, or 0.
+	CPUWait, BacklogWait time.Duration
 }

@@ -438,8 +438,8 @@ func (z ImportProgress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendBool(o, z.HasFeed)
 	o = msgp.AppendDuration(o, z.FeedLag)
 	o = msgp.AppendBool(o, z.IsFeedLagKnown)
@@ -473,6 +473,8 @@ func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.ThrottledPrefix)
 	o = msgp.AppendDuration(o, z.CheckDelay)
 	o = msgp.AppendInt(o, z.CheckRate)
+	o = msgp.AppendDuration(o, z.CPUWait)
+	o = msgp.AppendDuration(o, z.BacklogWait)
 	return
 }
 
@@ -710,6 +712,22 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CPUWait, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CPUWait")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BacklogWait, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BacklogWait")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -728,7 +746,7 @@ func (z *NodeStatus) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + 1 + msgp.IntSize + msgp.StringPrefixSize + len(z.FailingDownloads.Prefix) + msgp.StringPrefixSize + len(z.FailingDownloads.Cause) + 1 + msgp.IntSize + msgp.StringPrefixSize + len(z.FailingListings.Prefix) + msgp.StringPrefixSize + len(z.FailingListings.Cause) + msgp.StringPrefixSize + len(z.CanaryWriteFailure) + msgp.StringPrefixSize + len(z.CanaryRemovalFailure) + msgp.Float64Size + msgp.StringPrefixSize + len(z.ThrottledPrefix) + msgp.DurationSize + msgp.IntSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + 1 + msgp.IntSize + msgp.StringPrefixSize + len(z.FailingDownloads.Prefix) + msgp.StringPrefixSize + len(z.FailingDownloads.Cause) + 1 + msgp.IntSize + msgp.StringPrefixSize + len(z.FailingListings.Prefix) + msgp.StringPrefixSize + len(z.FailingListings.Cause) + msgp.StringPrefixSize + len(z.CanaryWriteFailure) + msgp.StringPrefixSize + len(z.CanaryRemovalFailure) + msgp.Float64Size + msgp.StringPrefixSize + len(z.ThrottledPrefix) + msgp.DurationSize + msgp.IntSize + msgp.DurationSize + msgp.DurationSize
 	return
 }
 

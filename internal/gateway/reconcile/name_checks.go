@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
@@ -76,6 +77,7 @@ func (s *Service) checkUsedNames(ctx context.Context) {
 				break
 			}
 			s.checkLimiter.Allow()
+			_ = s.workers.backgroundGate.AwaitTurn(ctx, load.ClassCheck, "names", checkCost) // It fails only with ctx.
 			pool.Submit(name)
 		}
 	}

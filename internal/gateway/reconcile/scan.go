@@ -11,6 +11,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -60,7 +61,12 @@ func (t *term) listSmallDirectory(ctx context.Context, id model.InodeID) error {
 }
 
 func (s *Service) throttleScan(ctx context.Context, itemCount int) error {
-	return s.scanLimiter.WaitN(ctx, min(max(itemCount, minScanPageCost), maxScanPageCost))
+	itemCount = min(max(itemCount, minScanPageCost), maxScanPageCost)
+	err := s.scanLimiter.WaitN(ctx, itemCount)
+	if err != nil {
+		return err
+	}
+	return s.workers.backgroundGate.AwaitTurn(ctx, load.ClassCheck, "scan", time.Duration(itemCount)*scanItemCost)
 }
 
 // scanRemovedDirectories runs beside scanDirectories, so that the tombstones of a large move do not delay that.

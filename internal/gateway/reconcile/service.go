@@ -19,6 +19,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/health"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/peercopy"
@@ -44,6 +45,7 @@ type Dependencies struct {
 	Bucket   *bucket.Client
 	Content  *content.Service
 	Resolver *resolver.Resolver
+	Gate     *load.Gate
 	// OrderWrites orders two writes by the boot clocks of their shards.
 	OrderWrites func(context.Context, *namespace.WritePair) (*namespace.WriteOrder, error)
 }
@@ -84,6 +86,7 @@ type Service struct {
 	readPositions *otter.Cache[model.InodeID, string]
 
 	changedDirectories *changedDirectories
+	backlogWaits       load.WaitMeter
 	// termCount counts the running terms. lastTermStart is the clock.Now at which the last one began.
 	termCount, lastTermStart atomic.Int64
 }
@@ -114,6 +117,8 @@ func New(config Config, dependencies Dependencies) *Service {
 		idleScanLimiter: rate.NewLimiter(idleScanRate, 1),
 		auditedVersions: otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000}),
 	}
+	s.workers.gate, s.workers.backgroundGate = dependencies.Gate, load.NewBackgroundGate()
+	s.bucket.SetFeedGate(s.awaitFeedTurn)
 	eagerRate := float64(config.EagerImportRate)
 	s.eagerImportLimiter = rate.NewLimiter(rate.Limit(eagerRate), int(eagerRate*eagerImportBurst.Seconds()))
 	s.checkLimiter = rate.NewLimiter(rate.Limit(config.CheckRate), 1+config.CheckRate/int(time.Second/checkInterval/2))

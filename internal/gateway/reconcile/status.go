@@ -51,6 +51,7 @@ func (s *Service) GetStatus(ctx context.Context) *NodeStatus {
 	report.CanaryWriteFailure, report.CanaryRemovalFailure = s.health.GetCanaryFailures()
 	report.ThrottledPrefix, report.ThrottledRate = s.workers.throttle.GetPacing()
 	report.CheckDelay, report.CheckRate = max(s.usedNames.getDelay(), s.overdueNames.getDelay()), s.config.CheckRate
+	report.CPUWait, report.BacklogWait = s.workers.gate.GetOverloadWait(), s.backlogWaits.GetOverloadWait(clock.Now())
 	if s.node.IsWithdrawn() {
 		report.IsFeedLagKnown = true // This gateway takes no events, and may be cut off from the sender of canaries.
 	} else if report.HasFeed {

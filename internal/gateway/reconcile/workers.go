@@ -6,6 +6,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/admission"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -40,6 +41,8 @@ type workers struct {
 	interactivePool, importPool, movePool *workqueue.Pool[job]
 	exportPools                           [admission.ClassCount]*workqueue.Pool[job]
 
+	gate, backgroundGate *load.Gate
+
 	moveLimit *workqueue.AdaptiveLimit
 	backlog   *admission.Backlog
 	throttle  *admission.Throttle
@@ -53,17 +56,21 @@ func newWorkers() *workers {
 	newPool := func(limit int) *workqueue.Pool[job] {
 		return workqueue.NewPool(limit, limit, func(j job) { j.scheduler.runTask(j.task, j.pool) })
 	}
-	var importGate workqueue.Gate
-	importPool := workqueue.NewPool(importConcurrency, importConcurrency, func(j job) {
-		importGate.AwaitTurn(1)
+	w := &workers{
+		interactivePool: newPool(interactiveConcurrency),
+		backlog:         admission.NewBacklog(),
+		throttle:        admission.NewThrottle(),
+		lastWrites:      otter.Must(&otter.Options[string, bucketWrite]{MaximumSize: 10_000}),
+	}
+	// A wait fails only once the term has ended, and runTask then does nothing.
+	w.importPool = workqueue.NewPool(importConcurrency, importConcurrency, func(j job) {
+		_ = w.gate.AwaitTurn(j.scheduler.ctx, load.ClassImport, "", importCost)
 		j.scheduler.runTask(j.task, j.pool)
 	})
-	w := &workers{
-		interactivePool: newPool(interactiveConcurrency), importPool: importPool, movePool: newPool(maxMoveConcurrency),
-		backlog:    admission.NewBacklog(),
-		throttle:   admission.NewThrottle(),
-		lastWrites: otter.Must(&otter.Options[string, bucketWrite]{MaximumSize: 10_000}),
-	}
+	w.movePool = workqueue.NewPool(maxMoveConcurrency, maxMoveConcurrency, func(j job) {
+		_ = w.backgroundGate.AwaitTurn(j.scheduler.ctx, load.ClassMove, "", moveCost)
+		j.scheduler.runTask(j.task, j.pool)
+	})
 	w.exportPools[admission.ClassSmall] = newPool(smallExportConcurrency)
 	for class := admission.ClassMedium; class < admission.ClassCount; class++ {
 		w.exportPools[class] = newPool(largeExportConcurrency)

@@ -79,6 +79,7 @@ func Run(ctx context.Context, config Config) (*Results, error) {
 func runOnHosts(ctx context.Context, config Config, hosts []bench.Host) (*Results, error) {
 	g := &generator{config: config, keys: newKeyspace(&config), hosts: hosts, results: newResults(&config)}
 	g.kindQueues = newKindQueues()
+	config.Surge.shareQueue(&g.kindQueues)
 	info, endpoints := *config.Cluster, config.Cluster.S3Endpoints
 	if len(endpoints) == 0 {
 		endpoints = []string{info.S3Endpoint}

@@ -10,6 +10,8 @@ import (
 // not on those of the generator.
 const surgeQueueDelay = time.Second
 
+const maxRunningSurgeActions = 2048
+
 // Surge multiplies the load during a part of the run.
 type Surge struct {
 	// Start and End are offsets from the start of the run.
@@ -56,6 +58,20 @@ func (s *Surge) getMaxQueueDelay() time.Duration {
 		return maxQueueDelay
 	}
 	return surgeQueueDelay
+}
+
+// shareQueue gives all actions of hosts one queue. With a limit for each kind, an overload would turn the mix into
+// one of mostly mutations, whose goodput is not comparable.
+func (s *Surge) shareQueue(queues *[actionKindCount]*kindQueue) {
+	if s == nil {
+		return
+	}
+	queues[statAction].limit = maxRunningSurgeActions
+	for kind, definition := range actionDefinitions {
+		if definition.fileShare > 0 {
+			queues[kind] = queues[statAction]
+		}
+	}
 }
 
 func (s *Surge) recordAction(finished action, latency time.Duration) {

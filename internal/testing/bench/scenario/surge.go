@@ -18,6 +18,7 @@ const (
 	recoveredLatency = 100 * time.Millisecond
 	recoveredFactor  = 2
 	electionMetric   = "duplexfs_raft_elections_won_total"
+	campaignMetric   = "duplexfs_raft_campaigns_total"
 	eventMetric      = "duplexfs_events_processed_total"
 )
 
@@ -29,8 +30,9 @@ type SurgeReport struct {
 	EventRate   float64            `json:"surge_events_per_second"`
 	// LowestHostShare is the goodput of the host with the least, divided by the mean.
 	LowestHostShare float64 `json:"lowest_host_share"`
-	// ElectionCount includes transfers of leadership.
+	// ElectionCount includes transfers of leadership. CampaignCount is 0 unless a leader has lapsed.
 	ElectionCount int `json:"elections"`
+	CampaignCount int `json:"campaigns"`
 	// RecoverySeconds is nil if the gateways have not recovered by the end of the run.
 	RecoverySeconds *int `json:"recovery_seconds"`
 }
@@ -76,6 +78,7 @@ func RunSurge(
 		}
 		report.EventRate = meter.computeRate(int64(samples[1][eventMetric] - samples[0][eventMetric]))
 		report.ElectionCount = int(samples[2][electionMetric] - samples[0][electionMetric])
+		report.CampaignCount = int(samples[2][campaignMetric] - samples[0][campaignMetric])
 		return nil
 	}
 	var err error
