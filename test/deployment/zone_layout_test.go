@@ -19,13 +19,13 @@ func TestGatewayThatWouldLeaveMostReplicasInOneZoneIsRefused(t *testing.T) {
 		m.startDaemon(append([]string{"gateway"}, arguments...)...)
 		s.waitUntil(func() bool { return strings.Contains(s.operator.mustRun("", "node", "list"), m.address) })
 	}
-	for _, zone := range []string{"zone-1", "zone-1", "zone-1", "zone-2", "zone-3"} {
+	for _, zone := range []string{"zone-1", "zone-1", "zone-1", "zone-1", "zone-2", "zone-3"} {
 		startMember(joinZone(zone))
 	}
-	seventh := joinZone("zone-1")
-	_, err := seventh.runCommand("", "gateway")
+	eighth := joinZone("zone-1")
+	_, err := eighth.runCommand("", "gateway")
 	require.ErrorContains(t, err, "two of three zones would have one gateway each")
-	require.Len(t, s.waitUntilHealthy().Nodes, 6)
-	startMember(seventh, "--zone", "zone-2")
 	require.Len(t, s.waitUntilHealthy().Nodes, 7)
+	startMember(eighth, "--zone", "zone-2")
+	require.Len(t, s.waitUntilHealthy().Nodes, 8)
 }

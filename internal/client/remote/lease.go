@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
-	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -190,10 +188,7 @@ func (c *Client) AwaitTrustedLease(ctx context.Context) (*Lease, error) {
 }
 
 func (c *Client) acquireLease(ctx context.Context) (*protocol.Lease, error) {
-	sendTime := clock.Now()
-	request := &protocol.AcquireLeaseRequest{Shard: statemachine.ShardID(1 + rand.IntN(c.router.ShardCount()))}
-	c.addClaim(request)
-	terms, err := Call(ctx, c, mountrpc.AcquireLease, request)
+	terms, sendTime, err := c.requestLease(ctx)
 	if status.Is(err, status.Stale) {
 		c.isSuperseded.Store(true)
 	}

@@ -116,8 +116,8 @@ func TestMalformedTopologyIsInvalid(t *testing.T) {
 
 func TestNewMemberThatLeavesNoSafePlacementIsRefused(t *testing.T) {
 	for zones, isRefused := range map[string]bool{
-		"aaaabc": false, "aaaaabbc": false, "aaaaaab": false, "abcdefghijklmnop": false, "aaaaabca": false,
-		"aaaabca": true, "aaaaaabc": true, "abcdefghijklmnopq": true,
+		"aaaabc": false, "aaaaabbc": false, "aaaaaab": false, "abcdefghijklmnop": false, "aaaaaabca": false,
+		"aaaabca": false, "aaaaabca": true, "aaaaaabc": true, "abcdefghijklmnopq": true,
 	} {
 		topology, last := &Topology{ReplicaCount: DefaultReplicaCount}, len(zones)-1
 		for index, zone := range zones[:last] {

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// DefaultReplicaCount is the number of replicas of each shard, given enough nodes and at most 6 zones.
+	// DefaultReplicaCount is the number of replicas of each shard, given enough nodes. GetTargetReplicaCount raises it.
 	DefaultReplicaCount = 5
-	// maxSmallClusterSize is the node count up to which DefaultReplicaCount tolerates the loss of any minority of nodes.
-	maxSmallClusterSize = 6
+	// maxSmallClusterSize is the node count up to which the default tolerates the loss of any minority of nodes.
+	maxSmallClusterSize = 7
 )
 
 // countTolerableZones returns the size of the largest minority of the zones that have an active node.
@@ -28,13 +28,17 @@ func (t *Topology) countTolerableZones() int {
 }
 
 // GetTargetReplicaCount returns the number of replicas that each shard should have. The default count
-// rises with the number of zones, so that a minority of zones holds a minority of the replicas.
+// rises so that a minority of the zones, or of the nodes of a small cluster, holds a minority of the replicas.
 func (t *Topology) GetTargetReplicaCount() int {
-	count := t.ReplicaCount
+	count, nodeCount := t.ReplicaCount, t.CountActiveNodes()
 	if count == DefaultReplicaCount {
-		count = max(count, min(2*t.countTolerableZones()+1, MaxReplicaCount))
+		tolerableCount := t.countTolerableZones()
+		if nodeCount <= maxSmallClusterSize {
+			tolerableCount = (nodeCount - 1) / 2
+		}
+		count = max(count, min(2*tolerableCount+1, MaxReplicaCount))
 	}
-	return min(count, t.CountActiveNodes())
+	return min(count, nodeCount)
 }
 
 // FindCriticalZones returns a minority of the zones whose loss leaves a shard without a quorum. It returns

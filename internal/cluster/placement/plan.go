@@ -26,7 +26,7 @@ func NewLayout(members []membership.Member, shardCount, replicaCount int) *membe
 			first = first * len(members) / remainder // the last, partial round is spread evenly
 		}
 		var replicas []membership.NodeID
-		for offset := range min(replicaCount, len(members)) {
+		for offset := range layout.GetTargetReplicaCount() {
 			replicas = append(replicas, layout.Members[(first+offset)%len(members)].ID)
 		}
 		leader := replicas[0]

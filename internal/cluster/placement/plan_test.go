@@ -65,9 +65,32 @@ func TestGrowthCopiesOnlyTheShareOfTheNewNode(t *testing.T) {
 	for id := membership.NodeID(2); id <= 20; id++ {
 		topology.AddMember(membership.Member{ID: id, Zone: "0"})
 		copyCount := planUntilStable(t, topology)
-		require.Equal(t, topology.CountReplicas(id), copyCount)
+		expectedCount := topology.CountReplicas(id)
+		if id == 7 { // Each shard also gets a replica on the one old node that had none.
+			expectedCount += len(topology.Shards)
+		}
+		require.Equal(t, expectedCount, copyCount)
 		requireBalanced(t, topology)
-		require.Len(t, topology.Shards[1].Replicas, min(int(id), 5))
+		require.Len(t, topology.Shards[1].Replicas, getExpectedReplicaCount(int(id)))
+	}
+}
+
+func getExpectedReplicaCount(nodeCount int) int {
+	if nodeCount == 7 {
+		return 7
+	}
+	return min(nodeCount, 5)
+}
+
+func TestExistingClusterOfSevenNodesGetsSevenReplicas(t *testing.T) {
+	topology := newTopology(7, 1, 28)
+	for index := range topology.Shards {
+		shard := &topology.Shards[index]
+		shard.Replicas, shard.Voters = shard.Replicas[:5], shard.Voters[:5]
+	}
+	require.Equal(t, 2*len(topology.Shards), planUntilStable(t, topology))
+	for _, shard := range topology.Shards {
+		require.Len(t, shard.Voters, 7)
 	}
 }
 
@@ -86,15 +109,15 @@ func TestNoZoneHoldsAMajority(t *testing.T) {
 
 func TestMinorityOfZonesHoldsNoQuorum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		topology, zoneSizes := newTopology(1, 1, 16), rapid.SliceOfN(rapid.IntRange(1, 5), 3, 16).Draw(t, "zoneSizes")
+		topology, zoneSizes := newTopology(1, 1, 16), rapid.SliceOfN(rapid.IntRange(1, 6), 3, 16).Draw(t, "zoneSizes")
 		for zone, size := range zoneSizes {
 			for countZoneMembers(topology, fmt.Sprint(zone)) < size {
 				topology.AddMember(membership.Member{ID: membership.NodeID(len(topology.Members) + 1), Zone: fmt.Sprint(zone)})
 			}
 		}
 		planUntilStable(t, topology)
-		if slices.Equal(slices.Sorted(slices.Values(zoneSizes)), []int{1, 1, 5}) { // See journal/zone-minority.md.
-			require.Equal(t, []string{fmt.Sprint(slices.Index(zoneSizes, 5))}, topology.FindCriticalZones())
+		if slices.Equal(slices.Sorted(slices.Values(zoneSizes)), []int{1, 1, 6}) { // See journal/zone-minority.md.
+			require.Equal(t, []string{fmt.Sprint(slices.Index(zoneSizes, 6))}, topology.FindCriticalZones())
 		} else {
 			require.Empty(t, topology.FindCriticalZones())
 		}
@@ -106,7 +129,7 @@ func countZoneMembers(topology *membership.Topology, zone string) int {
 }
 
 func TestDownNodeKeepsReplicasUntilItIsLost(t *testing.T) {
-	topology := newTopology(7, 1, 28)
+	topology := newTopology(8, 1, 32)
 	replicaCount := topology.CountReplicas(3)
 	topology.GetMember(3).IsDown = true
 	require.Zero(t, planUntilStable(t, topology))
@@ -167,7 +190,7 @@ func TestPlanKeepsInvariantsUnderRandomChanges(t *testing.T) {
 				_ = topology.SetNodeState(&membership.NodeStateRequest{ID: member.ID, State: membership.MemberState(change)})
 			}
 			planUntilStable(t, topology)
-			expectedCount := min(5, topology.CountActiveNodes())
+			expectedCount := getExpectedReplicaCount(topology.CountActiveNodes())
 			areAllUp := countMatches(topology.ListNodes(), topology.IsUp) == len(topology.ListNodes())
 			for _, shard := range topology.Shards {
 				require.IsIncreasing(t, shard.Replicas)
