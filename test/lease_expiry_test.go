@@ -69,7 +69,7 @@ func (s *suspendedScript) finishScript() error {
 func TestDescendantsOfExpiredLockHolderChangeNothing(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{})
 	const orphanBody = `bash -c 'suspend; cp stale $name; echo $? > $signals/status' 9>&- &`
-	const awaitOrphan = `until [ -s $signals/status ]; do sleep 0.1; done; exit $(< $signals/status)`
+	const awaitOrphan = `until [ -s $signals/status -o ! -d $signals ]; do sleep 0.1; done; exit $(< $signals/status)`
 	scripts := map[string]string{
 		"no-descriptor":       `flock --close $name.lock bash -c 'suspend; cp stale $name'`,
 		"locker-exited":       `exec 9< $name.lock; flock 9; suspend; cp stale $name 9<&-; exit`,
@@ -82,6 +82,17 @@ func TestDescendantsOfExpiredLockHolderChangeNothing(t *testing.T) {
 		"opener-exited":       `(exec 9< $name.lock; flock 9; (` + orphanBody + ` wait) &); ` + awaitOrphan,
 		"orphan-of-inheritor": `(exec 9< $name.lock; flock 9; ( (` + orphanBody + `); ` + awaitOrphan + `) &); ` + awaitOrphan,
 	}
+	scripts["daemon-of-exited-opener"] = `(exec 9< $name.lock; flock 9; setsid ` + orphanBody + ` (` + awaitOrphan + `) &); ` +
+		awaitOrphan
+	scripts["own-process-group"] = `exec 9< $name.lock; flock 9; (set -m; ` + orphanBody + `); ` + awaitOrphan
+	for _, name := range []string{"orphan", "daemon", "orphan-of-inheritor", "daemon-of-exited-opener", "own-process-group"} {
+		scripts[name+"-below-subreaper"] = "export job='" + strings.ReplaceAll(scripts[name], "'", `'\''`) + "'; " + formatPython(`
+PR_SET_CHILD_SUBREAPER = 36
+assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+sys.exit(subprocess.run(["bash", "-c", os.environ["job"]]).returncode)`)
+	}
+	// A later child of a holder's ancestor could be its orphan. /proc rounds the start time of this one to 10 ms.
+	bystander := f.startSuspendedScript(`sleep 0.02; suspend; sh -c "printf 'new lease' > unrelated"; exit`)
 	expected, suspended := tree{"stale": "stale", "unrelated": "new lease"}, map[string]*suspendedScript{}
 	f.hosts[1].writeFile("stale", "stale")
 	for name, script := range scripts {
@@ -92,10 +103,9 @@ func TestDescendantsOfExpiredLockHolderChangeNothing(t *testing.T) {
 		suspended[name] = f.startSuspendedScript("export name=" + name + "; " + script)
 	}
 	f.expireLease(func() {})
-	// A later process of a holder's job could be its orphan, so the unrelated writer has a session of its own.
-	f.hosts[0].runScript(`exec setsid sh -c "printf 'new lease' > unrelated"`)
+	require.NoError(t, bystander.finishScript())
 	for name, script := range suspended {
-		require.ErrorContains(t, script.finishScript(), "Input/output error", name)
+		t.Run(name, func(t *testing.T) { require.ErrorContains(t, script.finishScript(), "Input/output error") })
 	}
 	f.waitForTree(expected)
 }

@@ -18,5 +18,19 @@ The second fix also fences such a daemon after its lock is lost. In a PID namesp
 The price: while a lost description outlives its
 opener, a younger process that opens the same lock file cannot be ruled out, and gets `EIO` until that description closes.
 
-Still open: an orphan of a subreaper that has neither the descriptor nor the opener's process group, and leads its own
-session or has the subreaper's. `/proc` does not tell it from a child that the subreaper has started.
+## The daemon without the descriptor
+
+That left one orphan unfenced (P5): one of a subreaper that has neither the descriptor nor the opener's process group. `/proc` does not tell it from a child
+that the subreaper has started, and does not show which processes are subreapers.
+
+| Option | Result |
+|---|---|
+| More signs of adoption: process group, session, descriptor | Each guess missed a case: `setsid`, `set -m`, an opener that has exited |
+| Mark the holder with an inherited resource limit, as the old mount did | The contract forbids changes in callers |
+| Follow forks with the process connector or BPF | Exact, but it needs the initial namespaces or BPF, which a container lacks. Not built |
+| **Fence unless `/proc` proves the opposite** | Chosen. It replaces the three guesses |
+
+A process is ruled out if it started before the open, is in another control group, has a parent that is neither an ancestor of the holder nor an init process, or has
+its parent's session while the holder has another. A holder that has never forked has no descendants.
+
+**Price.** While a holder that has forked keeps its lost descriptor, the later commands of its shell get `EIO` too. The contract prescribes that.

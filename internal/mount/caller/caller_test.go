@@ -167,7 +167,7 @@ func TestFamilyHasTheOrphansOfASubreaperUntilItsDescriptorCloses(t *testing.T) {
 	require.True(t, family.HasMember(holder.process))
 	require.True(t, family.HasMember(orphan))
 	require.False(t, family.HasMember(older.process))
-	require.False(t, family.HasMember(startShell(t, syscall.SysProcAttr{Setpgid: true}).process))
+	require.True(t, family.HasMember(holder.startOrphan("setsid sleep 600")))
 
 	holder.runCommand("exec 9>&-; echo 0")
 	require.False(t, family.HasMember(holder.process))
@@ -185,6 +185,17 @@ func TestFamilyOfAProcessThatHasNeverForkedOmitsItsJob(t *testing.T) {
 	require.False(t, family.HasMember(sibling.process))
 	holder.runCommand("env echo 0")
 	require.True(t, family.HasMember(sibling.process))
+}
+
+func TestFamilyOmitsAProcessInTheSessionOfItsOwnParent(t *testing.T) {
+	leader, path := startShell(t, syscall.SysProcAttr{Setsid: true}), t.TempDir()+"/lock"
+	family := Family{OpenTime: clock.Now()}
+	family.Opener = Thread(leader.runCommand("(exec 9> " + path + "; env true; echo $BASHPID; exec sleep 600) &"))
+	t.Cleanup(func() { _ = unix.Kill(int(family.Opener), unix.SIGKILL) })
+	family.Inode = leader.runCommand("stat -c %i " + path)
+	require.True(t, family.HasMember(family.Opener))
+	require.False(t, family.HasMember(startShell(t, syscall.SysProcAttr{}).process))
+	require.True(t, family.HasMember(startShell(t, syscall.SysProcAttr{Setsid: true}).process))
 }
 
 func TestFamilyHasTheDaemonOfAZombie(t *testing.T) {

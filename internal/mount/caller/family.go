@@ -35,20 +35,26 @@ func (f Family) HasMember(t Thread) bool {
 	return inspectWithTimeout(func() bool {
 		origin := f.traceLineage(t)
 		for _, root := range []Thread{f.Opener, f.Locker} {
-			if root.IsRunning() && origin.mayInclude(root) && root.mayHaveDescriptor(f.Inode, f.Device) {
+			if root.IsRunning() && origin.mayDescendFrom(root) && root.mayHaveDescriptor(f.Inode, f.Device) {
 				return true
 			}
 		}
-		// An ancestor can have inherited the descriptor from an opener that has closed it or exited.
-		candidates := origin.ancestry
-		if len(origin.orphans) > 0 {
-			candidates = listProcesses()
+		// Other processes can have inherited the descriptor from an opener that has closed it or exited.
+		hasOpenerEnded := !f.Opener.findLiveThread().hasMemory()
+		mayDescendFromOpener := func(traced lineage) bool {
+			return hasOpenerEnded && len(traced.adoptions) > 0 || traced.mayDescendFrom(f.Opener)
 		}
-		return origin.mayInclude(f.Opener) && slices.ContainsFunc(candidates, func(ancestor Thread) bool {
-			return origin.mayInclude(ancestor) && f.traceLineage(ancestor).mayInclude(f.Opener) &&
-				ancestor.mayHaveDescriptor(f.Inode, f.Device)
+		return mayDescendFromOpener(origin) && slices.ContainsFunc(listProcesses(), func(heir Thread) bool {
+			// The heir need not have forked: the opener can have left an orphan beside it.
+			isRelated := slices.Contains(origin.ancestry, heir) || f.mayHaveStartedAfterOpen(heir) &&
+				origin.mayBeOrphanBeside(heir, 0)
+			return isRelated && heir.mayHaveDescriptor(f.Inode, f.Device) && mayDescendFromOpener(f.traceLineage(heir))
 		})
 	})
+}
+
+func (f Family) mayHaveStartedAfterOpen(process Thread) bool {
+	return process.GetStartTime()+clockTick >= f.OpenTime
 }
 
 // NewInheritanceCheck returns a function that reports whether t or an ancestor can have inherited the descriptor of a
@@ -77,32 +83,56 @@ func (t Thread) NewInheritanceCheck(minOpenTime time.Duration) func(Family) bool
 	}
 }
 
-// lineage is a process and its current ancestors, and those of them that may have had another parent.
-type lineage struct{ ancestry, orphans []Thread }
+// lineage is a process and its current ancestors.
+type lineage struct {
+	ancestry []Thread
+	// adoptions has each of them that started after the open. The kernel forgets the first parent of an orphan, and
+	// does not show which processes are subreapers, so any of these can have had another parent.
+	adoptions []adoption
+}
 
-// traceLineage counts only the orphans that started after the open. The kernel forgets the first parent of an orphan.
+type adoption struct{ child, parent Thread }
+
 func (f Family) traceLineage(t Thread) lineage {
-	traced, holders := lineage{ancestry: t.ListAncestry()}, f.Opener.ListAncestry()
-	holderGroup := f.Opener.readStat().getNumber(groupField)
-	if !f.Opener.mayHaveForked() && (f.Locker == 0 || f.Locker == f.Opener) {
-		holders = nil
-	}
-	hasOpenerEnded := !f.Opener.findLiveThread().hasMemory()
-	for index := 1; index < len(traced.ancestry); index++ {
-		child, parent := traced.ancestry[index-1], traced.ancestry[index]
-		stat := child.readStat()
-		if stat.getStartTime()+clockTick < f.OpenTime {
-			break
-		}
-		// Any ancestor of the opener can be a subreaper, which /proc does not show.
-		isInJob := stat.getNumber(groupField) == holderGroup && slices.Index(holders, parent) > 0
-		// The job and the ancestors of an opener that has ended are unknown, so any child of init can be its orphan.
-		if isInJob || child.hasForeignSession(stat, parent) ||
-			hasOpenerEnded && (parent == 1 || child.mayHaveDescriptor(f.Inode, f.Device)) {
-			traced.orphans = append(traced.orphans, child)
-		}
+	traced := lineage{ancestry: t.ListAncestry()}
+	for index := 1; index < len(traced.ancestry) && f.mayHaveStartedAfterOpen(traced.ancestry[index-1]); index++ {
+		traced.adoptions = append(traced.adoptions, adoption{traced.ancestry[index-1], traced.ancestry[index]})
 	}
 	return traced
+}
+
+// mayDescendFrom reports whether the running process root is in l, or can have been an ancestor of a member of l.
+func (l lineage) mayDescendFrom(root Thread) bool {
+	if slices.Contains(l.ancestry, root) {
+		return true
+	}
+	session := root.getSession()
+	if session == root { // It can have forked in its previous session.
+		session = 0
+	}
+	return len(l.adoptions) > 0 && root.mayHaveForked() && l.mayBeOrphanBeside(root, session)
+}
+
+// mayBeOrphanBeside reports whether a member of l is where an orphan of relative would be: in its control group, and
+// a child of one of its ancestors or of an init process. If session is not 0, the orphan has started in that.
+func (l lineage) mayBeOrphanBeside(relative, session Thread) bool {
+	ancestry := relative.ListAncestry()
+	return slices.ContainsFunc(l.adoptions, func(suspect adoption) bool {
+		// A process leaves its session only for a new one, so it never joins that of its adopter.
+		childSession := suspect.child.getSession()
+		hasOtherOrigin := session != 0 && childSession != session && childSession == suspect.parent.getSession()
+		return (slices.Contains(ancestry, suspect.parent) || suspect.parent.isInit()) && !hasOtherOrigin &&
+			relative.mayShareControlGroup(suspect.child)
+	})
+}
+
+func (t Thread) getSession() Thread { return Thread(t.readStat().getNumber(sessionField)) }
+
+// isInit reports whether t is the first process of a PID namespace. It also adopts the orphans of a process that has
+// entered the namespace from outside.
+func (t Thread) isInit() bool {
+	ids := parseLine(t.readFile("status"), "NSpid")
+	return t == 1 || len(ids) > 0 && ids[len(ids)-1] == "1"
 }
 
 // mayHaveForked is false if the process t has no child and has had none. The kernel adds the page faults of each
@@ -111,18 +141,6 @@ func (t Thread) mayHaveForked() bool {
 	return slices.ContainsFunc(t.listThreads(0), func(thread Thread) bool { return len(thread.listChildren()) > 0 }) ||
 		t.readStat().getNumber(childFaultsField) > 0 ||
 		parseMask(t.readFile("status"), "SigIgn")&(1<<(unix.SIGCHLD-1)) != 0
-}
-
-// hasForeignSession reports whether the session of the process t, which has stat, suggests that parent has adopted
-// it. A child leaves the session of its parent only to lead a new one.
-func (t Thread) hasForeignSession(stat statFields, parent Thread) bool {
-	session := Thread(stat.getNumber(sessionField))
-	return session != Thread(parent.readStat().getNumber(sessionField)) && (parent == 1 || t != session)
-}
-
-// mayInclude reports whether ancestor is in l, or can have been an ancestor of one of its orphans.
-func (l lineage) mayInclude(ancestor Thread) bool {
-	return slices.Contains(l.ancestry, ancestor) || slices.ContainsFunc(l.orphans, ancestor.mayShareControlGroup)
 }
 
 // mayShareControlGroup is true if t has exited, also as a zombie, for which cgroup v1 shows the root group.

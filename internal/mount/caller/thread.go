@@ -135,7 +135,6 @@ func (t Thread) readFile(name string) []byte {
 // The numbers of fields in proc_pid_stat(5).
 const (
 	stateField       = 3
-	groupField       = 5
 	sessionField     = 6
 	flagsField       = 9
 	childFaultsField = 11
