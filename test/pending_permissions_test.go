@@ -52,6 +52,38 @@ require_equal(describe_file(), (` + variant.expected + `, b"public"))`)
 	}
 }
 
+func TestWiderPermissionsWaitForTheSaveOfAnOverwrite(t *testing.T) {
+	skipUnlessRoot(t)
+	const overwrite, chown = `os.pwrite(descriptor, b"public", 2); `, `os.fchown(descriptor, 1001, 0)`
+	for name, variant := range map[string]struct{ steps, expected string }{
+		"fchown":        {overwrite + chown, `1001, 0, 0o640, b"a public"`},
+		"chmod by name": {overwrite + `os.chmod(local + "doc", 0o644)`, `0, 0, 0o644, b"a public"`},
+		"second descriptor": {
+			overwrite + `os.fchown(os.open(local + "doc", os.O_RDONLY), 1001, 0)`, `1001, 0, 0o640, b"a public"`},
+		"mapping": {
+			`mapping = mmap.mmap(descriptor, 8); mapping[2:] = b"public"; ` + chown, `1001, 0, 0o640, b"a public"`},
+		"merge with an earlier save": {
+			`fcntl.lockf(descriptor, fcntl.LOCK_EX, 6, 2); ` + overwrite + chown + `
+other = os.open(remote + "doc", os.O_RDWR)
+fcntl.lockf(other, fcntl.LOCK_EX, 1, 0)
+os.write(other, b"A")
+os.close(other)`, `1001, 0, 0o640, b"A public"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			useSharedCluster(t).runPython(userPrelude + `
+write_file(local + "doc", b"a secret")
+os.chmod(local + "doc", 0o640)
+descriptor = os.open(local + "doc", os.O_RDWR)
+` + variant.steps + `
+require_equal(call_as_user(lambda: read_file(os.path.relpath(remote + "doc", local))), errno.EACCES)
+os.fsync(descriptor)
+attributes = os.stat(remote + "doc")
+require_equal((attributes.st_uid, attributes.st_gid, stat.S_IMODE(attributes.st_mode), read_file(remote + "doc")),
+              (` + variant.expected + `))`)
+		})
+	}
+}
+
 func TestNarrowerModeAppliesBeforeTheSaveOfATruncation(t *testing.T) {
 	skipUnlessRoot(t)
 	useSharedCluster(t).runPython(truncationPrelude + `

@@ -17,7 +17,14 @@ After a lost race or a kill the file keeps its permissions, and the conflict cop
 
 It covers calls through the descriptor, and calls by name from the truncating process or a descendant. Any other caller is concurrent with the truncation, and counts as first.
 
-**Price.** Until the save, `stat` by name shows the old owner, like the old size. An overwrite in place without a truncation is not covered: such handles stay dirty for long.
+**Price.** Until the save, `stat` by name shows the old owner, like the old size.
 Below cluster version 4 the change applies at once.
 
 `test/pending_permissions_test.go` has the tests. Ten of its first twelve cases fail on 78e0edf.
+
+## Overwrites in place
+
+`pwrite` over a secret and then `fchown` had the same leak. It was left open at first, because such handles stay dirty for long, but a late `chown` is the safe error.
+The request now names the first replaced offset. The handle's own save applies the change, also as a merge. Another save applies it only if it keeps nothing
+from that offset on. Two more routes had the leak with truncations too, or had no write to see: `fchown` through a second descriptor, and stores to a mapping,
+which the mount now has written back first.

@@ -5,7 +5,7 @@ import "duplexfs.dev/duplexfs/internal/api/model"
 //go:generate go tool msgp -io=false -tests=false
 //msgp:replace model.User with:uint32
 //msgp:vartuple LastRead EarlierImport CreateRequest SaveRequest AttributeChange SetAttributesRequest RemoveRequest ReadPosition RenameRequest LockRequest
-//msgp:vartuple UnsavedTruncation
+//msgp:vartuple UnsavedOverwrite
 
 // CreateRequest makes an inode. A new file is not exported before its first save. It has revision
 // 0, unless it takes over the inode of a locked file whose object was deleted.
@@ -123,8 +123,10 @@ type SaveRequest struct {
 	// OnlyRetains follows the removal of File by another process of this host, whose handles go on sharing it. Writes
 	// and Size become a retained copy of File.Location, with the attributes of BaseSnapshot. Retained is 0.
 	OnlyRetains bool
-	// TruncationID, if not 0, is the ID of the UnsavedTruncation that the save publishes.
-	TruncationID uint64
+	// OverwriteID, if not 0, is the ID of an UnsavedOverwrite of this host, and OwnsOverwrite says that the save has its
+	// changes. Otherwise the save stands for it only if it keeps none of the overwritten bytes.
+	OverwriteID   uint64
+	OwnsOverwrite bool
 }
 
 // IsDraftOnly reports whether r changes its staged draft and not the file.
@@ -194,12 +196,12 @@ type SetAttributesRequest struct {
 	// SavedRevision, if not 0, is the last save of the calling handle. If an import has made that a conflict copy,
 	// the request changes the copy, with OutcomeConflict, or nothing if that is gone, with OutcomeUnlinked.
 	SavedRevision model.Revision
-	// Truncation, if set, makes a new owner, a new group and the added bits of a mode wait for its publication.
-	Truncation *UnsavedTruncation
+	// Overwrite, if set, makes a new owner, a new group and the added bits of a mode wait for its publication.
+	Overwrite *UnsavedOverwrite
 }
 
-// UnsavedTruncation describes a handle that keeps only the first RetainedSize bytes of revision Base.
-type UnsavedTruncation struct {
+// UnsavedOverwrite describes a handle that has truncated or overwritten revision Base, first at offset RetainedSize.
+type UnsavedOverwrite struct {
 	// ID is random and not 0.
 	ID           uint64
 	Base         model.Revision

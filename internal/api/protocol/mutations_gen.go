@@ -1420,8 +1420,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 46
-	o = append(o, 0xdc, 0x0, 0x2e)
+	// array header, size 47
+	o = append(o, 0xdc, 0x0, 0x2f)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1580,7 +1580,8 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.DraftID)
 	o = msgp.AppendBool(o, z.Stage)
 	o = msgp.AppendBool(o, z.OnlyRetains)
-	o = msgp.AppendUint64(o, z.TruncationID)
+	o = msgp.AppendUint64(o, z.OverwriteID)
+	o = msgp.AppendBool(o, z.OwnsOverwrite)
 	return
 }
 
@@ -2111,9 +2112,17 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.TruncationID, bts, err = msgp.ReadUint64Bytes(bts)
+		z.OverwriteID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "TruncationID")
+			err = msgp.WrapError(err, "OverwriteID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OwnsOverwrite, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OwnsOverwrite")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2185,7 +2194,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	for za0003 := range z.GuardFiles {
 		s += z.GuardFiles[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -2232,18 +2241,18 @@ func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "SavedRevision")
 		return
 	}
-	if z.Truncation == nil {
+	if z.Overwrite == nil {
 		o = msgp.AppendNil(o)
 	} else {
 		// array header, size 3
 		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Truncation.ID)
-		o, err = z.Truncation.Base.MarshalMsg(o)
+		o = msgp.AppendUint64(o, z.Overwrite.ID)
+		o, err = z.Overwrite.Base.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Truncation", "Base")
+			err = msgp.WrapError(err, "Overwrite", "Base")
 			return
 		}
-		o = msgp.AppendUint64(o, z.Truncation.RetainedSize)
+		o = msgp.AppendUint64(o, z.Overwrite.RetainedSize)
 	}
 	return
 }
@@ -2376,37 +2385,37 @@ func (z *SetAttributesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Truncation = nil
+			z.Overwrite = nil
 		} else {
-			if z.Truncation == nil {
-				z.Truncation = new(UnsavedTruncation)
+			if z.Overwrite == nil {
+				z.Overwrite = new(UnsavedOverwrite)
 			}
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Truncation")
+				err = msgp.WrapError(err, "Overwrite")
 				return
 			}
 			for zb0005 > 0 {
-				z.Truncation.ID, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Overwrite.ID, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Truncation", "ID")
+					err = msgp.WrapError(err, "Overwrite", "ID")
 					return
 				}
 				if zb0005--; zb0005 == 0 {
 					break
 				}
-				bts, err = z.Truncation.Base.UnmarshalMsg(bts)
+				bts, err = z.Overwrite.Base.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Truncation", "Base")
+					err = msgp.WrapError(err, "Overwrite", "Base")
 					return
 				}
 				if zb0005--; zb0005 == 0 {
 					break
 				}
-				z.Truncation.RetainedSize, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Overwrite.RetainedSize, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Truncation", "RetainedSize")
+					err = msgp.WrapError(err, "Overwrite", "RetainedSize")
 					return
 				}
 				if zb0005--; zb0005 == 0 {
@@ -2451,16 +2460,16 @@ func (z *SetAttributesRequest) Msgsize() (s int) {
 		s += msgp.Uint64Size
 	}
 	s += msgp.BoolSize + z.SavedRevision.Msgsize()
-	if z.Truncation == nil {
+	if z.Overwrite == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + z.Truncation.Base.Msgsize() + msgp.Uint64Size
+		s += 1 + msgp.Uint64Size + z.Overwrite.Base.Msgsize() + msgp.Uint64Size
 	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *UnsavedTruncation) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *UnsavedOverwrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
@@ -2475,7 +2484,7 @@ func (z *UnsavedTruncation) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *UnsavedTruncation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *UnsavedOverwrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -2520,7 +2529,7 @@ func (z *UnsavedTruncation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *UnsavedTruncation) Msgsize() (s int) {
+func (z *UnsavedOverwrite) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Base.Msgsize() + msgp.Uint64Size
 	return
 }

@@ -12,9 +12,9 @@ import (
 type deferredAttributes struct {
 	mask   protocol.AttributeMask
 	values model.Attributes
-	// pendingMask selects the values that a gateway keeps until the save of truncationID. The save does not carry them.
-	pendingMask  protocol.AttributeMask
-	truncationID uint64
+	// pendingMask selects the values that a gateway keeps until the save of overwriteID. The save does not carry them.
+	pendingMask protocol.AttributeMask
+	overwriteID uint64
 	// changes has one element for each name. It is replaced, never modified.
 	changes []protocol.AttributeChange
 }
@@ -95,19 +95,30 @@ func (h *Handle) TakeModifyTime() int64 {
 	return h.modifyTime
 }
 
-// DescribeTruncation returns the unsaved truncation of h, or nil if no save can publish one. newID becomes its ID
-// unless RecordPendingPermissions has recorded another.
-func (h *Handle) DescribeTruncation(newID uint64) *protocol.UnsavedTruncation {
-	if !h.IsTruncated() || !h.IsAttached() || h.isUnfinished || h.failure != nil {
+// DescribeOverwrite returns the unsaved truncation or overwrite of h, or nil if no save can publish one. newID becomes
+// its ID unless RecordPendingPermissions has recorded another.
+func (h *Handle) DescribeOverwrite(newID uint64) *protocol.UnsavedOverwrite {
+	if !h.IsOverwriting() || !h.IsAttached() || h.isUnfinished || h.failure != nil {
 		return nil
 	}
-	id := cmp.Or(h.deferred.truncationID, newID)
-	return &protocol.UnsavedTruncation{ID: id, Base: h.base.Stat.Revision, RetainedSize: h.retained}
+	id, retainedSize := cmp.Or(h.deferred.overwriteID, newID), h.retained
+	if len(h.writes) > 0 {
+		retainedSize = min(retainedSize, h.writes[0].Start)
+	}
+	return &protocol.UnsavedOverwrite{ID: id, Base: h.base.Stat.Revision, RetainedSize: retainedSize}
 }
 
-// RecordPendingPermissions is RecordAttributes for a request with the result of DescribeTruncation.
+// GetOverwriteID returns the ID of the overwrite for which permissions wait, or 0.
+func (h *Handle) GetOverwriteID() uint64 {
+	if !h.IsAttached() || h.isUnfinished || h.failure != nil {
+		return 0
+	}
+	return h.deferred.overwriteID
+}
+
+// RecordPendingPermissions is RecordAttributes for a request with the result of DescribeOverwrite.
 func (h *Handle) RecordPendingPermissions(request *protocol.SetAttributesRequest) {
 	h.RecordAttributes(request)
 	h.deferred.pendingMask |= request.Mask & protocol.SetPermissions
-	h.deferred.truncationID = request.Truncation.ID
+	h.deferred.overwriteID = request.Overwrite.ID
 }

@@ -93,6 +93,7 @@ func (h *Handle) NewSaveRequest(file model.FileRef, isLocked, needsBase bool) *p
 		IsRewrite: h.isRewriting, Unfinished: h.isUnfinished,
 		ModifyTime: h.modifyTime, AdvancesTime: !h.isTimeExplicit,
 		Mask: h.deferred.mask, Attributes: h.deferred.values, ExtendedChanges: h.deferred.changes,
+		OverwriteID: h.deferred.overwriteID, OwnsOverwrite: h.deferred.overwriteID != 0,
 	}
 	request.LastRead.IsUnproven = h.replacesUnproven && !isLocked
 	if h.copy != nil {

@@ -47,24 +47,29 @@ func (h *openHandle) fetchExtendedAttributes() ([]model.ExtendedAttribute, error
 func (s *Session) SetAttributes(caller Caller, request *protocol.SetAttributesRequest) (model.Stat, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	ctx := s.remote.NewCallContext()
-	if h := s.findTruncator(caller, request); h != nil && h.beginTurn(ctx) == nil {
-		defer h.turn.release()
-		stat, err := h.setFileAttributes(ctx, caller, request)
-		return stat, s.finishCall(caller, err)
-	}
-	stat, err := s.setAttributes(ctx, caller, request)
+	stat, err := s.setAttributesAfter(s.remote.NewCallContext(), s.findOverwriter(caller, request), caller, request)
 	return stat, s.finishCall(caller, err)
 }
 
-// findTruncator returns a handle with an unsaved truncation that precedes request, if that changes permissions. Only
-// the truncations of the caller and its ancestors are known to. It can release the mutex.
-func (s *Session) findTruncator(caller Caller, request *protocol.SetAttributesRequest) *openHandle {
+// setAttributesAfter orders request after the unsaved overwrite of overwriter, which may be nil.
+func (s *Session) setAttributesAfter(
+	ctx context.Context, overwriter *openHandle, caller Caller, request *protocol.SetAttributesRequest,
+) (model.Stat, error) {
+	if overwriter == nil || overwriter.beginTurn(ctx) != nil {
+		return s.setAttributes(ctx, caller, request)
+	}
+	defer overwriter.turn.release()
+	return overwriter.setFileAttributes(ctx, caller, request)
+}
+
+// findOverwriter returns a handle with an unsaved overwrite that precedes request, if that changes permissions. Only
+// the overwrites of the caller and its ancestors are known to. It can release the mutex.
+func (s *Session) findOverwriter(caller Caller, request *protocol.SetAttributesRequest) *openHandle {
 	file := s.inodes[request.File.Inode]
 	if file == nil || request.Mask&protocol.SetPermissions == 0 {
 		return nil
 	}
-	for _, h := range file.listWriters(func(h *openHandle) bool { return h.DescribeTruncation(0) != nil }) {
+	for _, h := range file.listWriters(func(h *openHandle) bool { return h.DescribeOverwrite(0) != nil }) {
 		lineage := s.listLineage(caller.Actor)
 		isRelative := func(id ActorID) bool { return slices.Contains(lineage, id) }
 		if s.config.SharesOpens || isRelative(h.opener) || slices.ContainsFunc(h.listAuthors(), isRelative) {
@@ -74,16 +79,16 @@ func (s *Session) findTruncator(caller Caller, request *protocol.SetAttributesRe
 	return nil
 }
 
-// setFileAttributes is setAttributes that gives no user access to the bytes that h has truncated. It requires the turn.
+// setFileAttributes is setAttributes that gives no user access to the bytes that h has replaced. It requires the turn.
 func (h *openHandle) setFileAttributes(
 	ctx context.Context, caller Caller, request *protocol.SetAttributesRequest,
 ) (model.Stat, error) {
-	request.Truncation = nil
+	request.Overwrite = nil
 	if request.Mask&protocol.SetPermissions != 0 {
-		request.Truncation = h.DescribeTruncation(rand.Uint64() | 1)
+		request.Overwrite = h.DescribeOverwrite(rand.Uint64() | 1)
 	}
 	stat, err := h.session.setAttributes(ctx, caller, request)
-	if request.Truncation != nil && (err == nil && stat.Inode == request.File.Inode || remote.IsGone(err)) {
+	if request.Overwrite != nil && (err == nil && stat.Inode == request.File.Inode || remote.IsGone(err)) {
 		h.RecordPendingPermissions(request)
 		h.notifyChange()
 	}
@@ -101,7 +106,7 @@ func (s *Session) setAttributes(
 	file := s.inodes[request.File.Inode]
 	if file != nil && ignoreGone(err) == nil {
 		applied := *request
-		if err == nil && request.Truncation != nil {
+		if err == nil && request.Overwrite != nil {
 			protocol.SetPermissions.Copy(&applied.Attributes, &reply.Snapshot.Stat.Attributes)
 		}
 		file.recordAttributes(&applied)
@@ -151,8 +156,13 @@ func (f *File) SetAttributes(caller Caller, request *protocol.SetAttributesReque
 	ctx := s.remote.NewCallContext()
 	request.File = h.inode.Ref
 	var err error
-	if h.isLocal() || h.Copy() == nil && !h.HasWrites() && !h.IsTruncated() && h.GetSavedRevision() == 0 {
-		_, err = s.setAttributes(ctx, caller, request)
+	var overwriter *openHandle
+	isUnchanged := h.Copy() == nil && !h.HasWrites() && !h.IsTruncated()
+	if isUnchanged {
+		overwriter = s.findOverwriter(caller, request)
+	}
+	if h.isLocal() || isUnchanged && (overwriter != nil || h.GetSavedRevision() == 0) {
+		_, err = s.setAttributesAfter(ctx, overwriter, caller, request)
 	} else if err = h.beginTurn(ctx); err == nil {
 		err = h.setOwnAttributes(ctx, caller, request)
 		h.turn.release()

@@ -295,10 +295,8 @@ func (h *openHandle) newSaveRequest(options *saveOptions, needsBase bool) *proto
 	if base := &h.Base().Stat; base.Revision == base.ImportRevision && base.Revision > 0 {
 		request.OpenTime = &h.shardOpenTime
 	}
-	for _, writer := range file.writers { // The save of another handle can publish the truncation too.
-		if truncation := writer.DescribeTruncation(0); truncation != nil && (writer == h || request.TruncationID == 0) {
-			request.TruncationID = cmp.Or(truncation.ID, request.TruncationID)
-		}
+	for _, writer := range file.writers { // The save of another handle can remove the overwritten bytes too.
+		request.OverwriteID = cmp.Or(request.OverwriteID, writer.GetOverwriteID())
 	}
 	request.SurvivesRemoval = request.SurvivesRemoval || h.isSeparated()
 	if h.Copy() == nil && h.openLocation.Name != "" {

@@ -8,7 +8,7 @@ import (
 )
 
 // A lock or a save can advance or save other handles than its own. The functions that drop pages keep those
-// coherent. They wait for locked pages, so no cached READ or WRITE and no SETATTR may call them.
+// coherent. They wait for locked pages, so no cached READ or WRITE and no truncation may call them.
 
 // pageState describes the kernel's page cache of one node.
 type pageState struct {
@@ -116,6 +116,16 @@ func (s *server) dropSiblingPages(saved *node) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.dropWriterPages(saved.siblings.open, func(other *node) bool { return other != saved })
+}
+
+// writeBackStores precedes a change of the permissions of node id, which must not cover the bytes that earlier stores
+// have replaced.
+func (s *server) writeBackStores(id uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if siblings := s.nodes[id].siblings; siblings != nil {
+		s.dropWriterPages(siblings.open, isAnyNode)
+	}
 }
 
 // writeBackVisibleStores precedes an open that reads a file, which shows the stores if it was never saved.

@@ -38,6 +38,9 @@ func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.Att
 	stat, request := target.stat, newAttributeRequest(input, &target.stat)
 	size, truncates := input.GetSize()
 	var err error
+	if input.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0 && !truncates {
+		s.writeBackStores(input.NodeId)
+	}
 	if truncates {
 		stat, err = s.truncateFile(input, target, size)
 	} else if input.Valid&fuse.FATTR_MTIME_NOW != 0 && !needsOwnership(input) {

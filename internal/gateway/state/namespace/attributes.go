@@ -51,7 +51,7 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 		}
 	}
 	if txn.ClusterVersion < 4 || outcome == protocol.OutcomeConflict {
-		request.Truncation = nil
+		request.Overwrite = nil
 	}
 	entry.updatePendingPermissions(request)
 	entry.recordPermissionChange(txn, request)

@@ -6,16 +6,16 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
-// A program that has truncated a file and then changes its owner or mode means the new content. Until its save the file
-// still has the truncated bytes, so only the narrower part of that change applies at once. The shard keeps the rest,
-// because only it can order that against the later changes of other hosts.
+// A program that has truncated or overwritten a file and then changes its owner or mode means the new content. Until
+// its save the file still has the old bytes, so only the narrower part of that change applies at once. The shard keeps
+// the rest, because only it can order that against the later changes of other hosts.
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple PendingPermissions
 
-// PendingPermissions is a change of permissions that waits for the publication of a truncation.
+// PendingPermissions is a change of permissions that waits for the publication of an overwrite.
 type PendingPermissions struct {
-	Truncation protocol.UnsavedTruncation
+	Overwrite protocol.UnsavedOverwrite
 	// Epoch is the lease of the last request that has added to the change.
 	Epoch      model.LeaseEpoch
 	Mask       protocol.AttributeMask
@@ -29,8 +29,8 @@ func (e *Entry) updatePendingPermissions(request *protocol.SetAttributesRequest)
 	if request.ClearsPrivileges { // Its mode is not that of a chmod.
 		mask &^= protocol.SetMode
 	}
-	truncation, pending := request.Truncation, e.PendingPermissions
-	if truncation != nil && (pending == nil || pending.Truncation.ID != truncation.ID) {
+	overwrite, pending := request.Overwrite, e.PendingPermissions
+	if overwrite != nil && (pending == nil || pending.Overwrite.ID != overwrite.ID) {
 		pending = &PendingPermissions{}
 	}
 	if pending == nil {
@@ -40,27 +40,28 @@ func (e *Entry) updatePendingPermissions(request *protocol.SetAttributesRequest)
 	if request.ClearsPrivileges || mask&(protocol.SetUID|protocol.SetGID) != 0 {
 		pending.Attributes.Mode = model.ClearPrivileges(pending.Attributes.Mode)
 	}
-	if truncation == nil {
+	if overwrite == nil {
 		pending.Mask &^= mask
 		return
 	}
-	pending.Truncation, pending.Epoch, pending.Mask = *truncation, request.ID.Epoch, pending.Mask|mask
+	pending.Overwrite, pending.Epoch, pending.Mask = *overwrite, request.ID.Epoch, pending.Mask|mask
 	mask.Copy(&pending.Attributes, &request.Attributes)
 	request.Mask &^= protocol.SetUID | protocol.SetGID
 	request.Attributes.Mode &= e.Stat.Attributes.Mode
 }
 
 // settlePendingPermissions accompanies a new revision of e that keeps its first retainedSize bytes. It applies the
-// pending change if isRequester accepts that, and the revision lacks the truncated bytes. The caller stores e.
+// pending change if isRequester accepts that, and the revision lacks the overwritten bytes. It does if it has the
+// changes of the requester's handle, as isOwnSave says. The caller stores e.
 func (e *Entry) settlePendingPermissions(
-	txn *statemachine.Txn, retainedSize uint64, isRequester func(*PendingPermissions) bool,
+	txn *statemachine.Txn, retainedSize uint64, isOwnSave bool, isRequester func(*PendingPermissions) bool,
 ) {
 	pending, stored := e.PendingPermissions, &e.Stat.Attributes
-	if pending == nil || retainedSize > pending.Truncation.RetainedSize {
+	if pending == nil || retainedSize > pending.Overwrite.RetainedSize && !(isOwnSave && isRequester(pending)) {
 		return
 	}
 	e.PendingPermissions = nil
-	if pending.Mask == 0 || !isRequester(pending) || e.Stat.HasImportedBytesAfter(pending.Truncation.Base) {
+	if pending.Mask == 0 || !isRequester(pending) || e.Stat.HasImportedBytesAfter(pending.Overwrite.Base) {
 		return
 	}
 	if pending.Mask&(protocol.SetUID|protocol.SetGID) != 0 {

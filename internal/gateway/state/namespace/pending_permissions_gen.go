@@ -11,9 +11,9 @@ func (z *PendingPermissions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	o, err = z.Truncation.MarshalMsg(o)
+	o, err = z.Overwrite.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Truncation")
+		err = msgp.WrapError(err, "Overwrite")
 		return
 	}
 	o, err = z.Epoch.MarshalMsg(o)
@@ -43,9 +43,9 @@ func (z *PendingPermissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Truncation.UnmarshalMsg(bts)
+		bts, err = z.Overwrite.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Truncation")
+			err = msgp.WrapError(err, "Overwrite")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -89,6 +89,6 @@ func (z *PendingPermissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PendingPermissions) Msgsize() (s int) {
-	s = 1 + z.Truncation.Msgsize() + z.Epoch.Msgsize() + z.Mask.Msgsize() + z.Attributes.Msgsize()
+	s = 1 + z.Overwrite.Msgsize() + z.Epoch.Msgsize() + z.Mask.Msgsize() + z.Attributes.Msgsize()
 	return
 }

@@ -76,8 +76,8 @@ func applyProvisional(txn *statemachine.Txn, entry *Entry, host string) {
 	if provisional.LastRead != nil {
 		preserveFileContent(txn, directory, entry, classifyTruncation(provisional.Size), *provisional.LastRead)
 	}
-	entry.settlePendingPermissions(txn, provisional.Retained, func(pending *PendingPermissions) bool {
-		return pending.Epoch == provisional.Epoch && pending.Truncation.Base == entry.Stat.Revision
+	entry.settlePendingPermissions(txn, provisional.Retained, false, func(pending *PendingPermissions) bool {
+		return pending.Epoch == provisional.Epoch && pending.Overwrite.Base == entry.Stat.Revision
 	})
 	addRevision(txn, entry, provisional.Retained, nil, provisional.Size)
 	recordTruncation(txn, entry)

@@ -270,8 +270,8 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	if !entry.excludesWriter(&command.Origin) {
 		entry.applyExtendedChanges(txn, request)
 	}
-	entry.settlePendingPermissions(txn, retained, func(pending *PendingPermissions) bool {
-		return pending.Truncation.ID == request.TruncationID
+	entry.settlePendingPermissions(txn, retained, request.OwnsOverwrite, func(pending *PendingPermissions) bool {
+		return pending.Overwrite.ID == request.OverwriteID
 	})
 	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
 	if request.ClearsPrivileges {
