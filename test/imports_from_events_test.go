@@ -30,17 +30,24 @@ func (f *fixture) readCounter(name string) int {
 	return value
 }
 
-// startClusterWithoutEagerImports returns once its gateway imports new keys from their events, which it does not in
-// the first seconds of a term. The directory "in" has mode.
+// startClusterWithoutEagerImports returns once its gateway imports the new keys of the directory "in", which has mode,
+// from their events.
 func startClusterWithoutEagerImports(t *testing.T, mode string) *fixture {
 	skipUnlessRoot(t)
 	f := startMinimalCluster(t, "--eager-import-rate=0", "--scan-rate=1")
 	f.hosts[0].runScript("mkdir -m " + mode + " in")
 	f.runTool("sync", f.directory)
+	f.waitForImportsFromEvents("in/")
+	return f
+}
+
+// waitForImportsFromEvents returns once the gateway imports new keys below prefix from their events, which it does not
+// in the first seconds of a term.
+func (f *fixture) waitForImportsFromEvents(prefix string) {
 	f.waitForMeasuredFeed()
 	f.waitUntil(func() error {
 		previousCount := f.readCounter("duplexfs_unverified_imports_total")
-		key := fmt.Sprint("in/probe", time.Now().UnixNano())
+		key := fmt.Sprint(prefix, "probe", time.Now().UnixNano())
 		f.putObject(key, "")
 		f.waitForQueuedEvents(0)
 		isFromEvent := f.readCounter("duplexfs_unverified_imports_total") > previousCount
@@ -51,7 +58,6 @@ func startClusterWithoutEagerImports(t *testing.T, mode string) *fixture {
 		}
 		return nil
 	})
-	return f
 }
 
 // importFromEvents calls write, and waits until keyCount keys are imported without a request.

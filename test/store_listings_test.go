@@ -33,13 +33,14 @@ func TestRootListsWhenItsMarkerHasManyVersions(t *testing.T) {
 
 func TestEventBridgeKeyWithPlusCreatesOneName(t *testing.T) {
 	f := startMinimalCluster(t)
-	postEvent := f.startWebhook("--eager-import-rate=0")
-	f.hosts[0].runScript("ls")
+	postEvent := f.startWebhook("--eager-import-rate=0", "--scan-rate=1")
+	f.keepDirectoryListed()
+	f.waitForImportsFromEvents("")
 	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
 	versionID := f.putObject("a+b.pdf", "body")
 	f.setStoreFaults(control.Faults{})
 
 	postEvent(fmt.Sprintf(`{"source":"aws.s3","detail-type":"Object Created","time":%q,"detail":{"bucket":{"name":%q},"object":{"key":%q,"size":4,"etag":%s,"version-id":%q}}}`,
 		f.headObject("a+b.pdf").LastModified.Format("2006-01-02T15:04:05Z"), *f.bucket.Bucket, f.bucket.Prefix+"a+b.pdf", *f.headObject("a+b.pdf").ETag, versionID))
-	require.Equal(t, "a+b.pdf", f.hosts[0].runScript("ls"))
+	require.Equal(t, "a+b.pdf\nother", f.hosts[0].runScript("ls"))
 }

@@ -46,8 +46,13 @@ func TestBrieflyUnreadableObjectsGetTheirAttributes(t *testing.T) {
 }
 
 func TestFailingKeyIsListedAndReported(t *testing.T) {
-	f := startClusterWithUnlistedDirectory(t)
-	// The first listing of a directory leaves the HEAD to readdir.
+	t.Parallel()
+	// Both leave the HEAD to the first use.
+	t.Run("first listing", func(t *testing.T) { checkFailingKey(t, startClusterWithUnlistedDirectory(t)) })
+	t.Run("event", func(t *testing.T) { checkFailingKey(t, startClusterWithoutEagerImports(t, "755")) })
+}
+
+func checkFailingKey(t *testing.T, f *fixture) {
 	f.applyToGateways(control.Rule{
 		Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "in/failing",
 	})
@@ -58,6 +63,8 @@ func TestFailingKeyIsListedAndReported(t *testing.T) {
 	f.hosts = []*process{f.startProcess(0)}
 	require.Equal(t, "a\nfailing\nz", f.hosts[0].runScript("ls in"))
 	f.hosts[0].requireContent("in/z", "z")
+	_, err := f.hosts[0].Stat("in/failing")
+	require.ErrorIs(t, err, syscall.EIO)
 	f.waitUntil(func() error {
 		// The command fails while the cluster is degraded.
 		output, _ := exec.CommandContext(t.Context(), f.cluster.Config.Binary, "status", "--json", "--cluster", f.cluster.InfoPath()).CombinedOutput()
@@ -67,5 +74,5 @@ func TestFailingKeyIsListedAndReported(t *testing.T) {
 		return nil
 	})
 	f.setStoreFaults(control.Faults{})
-	f.waitForOutput(f.hosts[0], "cat in/* 2>&1 || true", "afailingz")
+	f.waitForTree(tree{"in/a": "a", "in/failing": "failing", "in/z": "z"})
 }

@@ -50,9 +50,17 @@ func (f *fixture) formatEvent(eventName, key string) string {
 		head.LastModified.Format(time.RFC3339), eventName, *f.bucket.Bucket, url.QueryEscape(f.bucket.Prefix+key), *head.ContentLength, *head.ETag, *head.VersionId)
 }
 
+// keepDirectoryListed lists the test's directory, and gives it the object "other" so that it never becomes empty.
+func (f *fixture) keepDirectoryListed() {
+	f.importObject("other", "body")
+	f.waitForOutput(f.hosts[0], "ls", "other")
+}
+
 func TestMinIOEventOfATaggedOldVersionRestoresNoFile(t *testing.T) {
 	f := startMinimalCluster(t)
 	postEvent := f.startWebhook("--eager-import-rate=0", "--scan-rate=1")
+	f.keepDirectoryListed()
+	f.waitForImportsFromEvents("")
 	// Without events the gateway has no record of the keys, as if they preceded the cluster.
 	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
 	var events []string
@@ -62,9 +70,6 @@ func TestMinIOEventOfATaggedOldVersionRestoresNoFile(t *testing.T) {
 		f.deleteObject(action)
 	}
 	f.setStoreFaults(control.Faults{})
-	f.importObject("other", "body")
-	f.waitForOutput(f.hosts[0], "ls", "other")
-
 	for _, event := range events {
 		postEvent(event)
 	}

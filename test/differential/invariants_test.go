@@ -1,11 +1,14 @@
 package differential
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -20,6 +23,9 @@ import (
 //     has followed the open, another thread's use also ends that. Neither does while only that open has changed the file.
 //  4. A written cell ends up in its file or a conflict copy, unless a later call could have replaced it.
 //     If the grant of a lock has followed its open, a truncation can take effect as late as the next write through that.
+//  5. A read is settled if the file has had no writable open since before its own open. Settled reads without a change
+//     between them are equal on all hosts. They have the cells of the last writer, if that was alone and not killed.
+//  6. After a settled read, the reads of that open begin with the same cells until the next grant of a lock.
 
 // writtenCell is one cell of a successful write. The offset of an append is unknown.
 type writtenCell struct {
@@ -36,6 +42,19 @@ type openFile struct {
 	truncatedSize int
 	// mayAdvance is set once the grant of a lock has followed the open.
 	mayAdvance bool
+	isWritable bool
+	// episode is that of the file at the open, or nil if that had not ended. snapshot is the result of a settled read.
+	episode  *episode
+	snapshot string
+}
+
+// episode is a time during which a file has a writable open without a gap.
+type episode struct {
+	// cells lists what was written in it. isAmbiguous follows a second writable open, a kill or a failed call.
+	cells       []*writtenCell
+	isAmbiguous bool
+	// content is the result of the first settled read after it, or nil.
+	content *string
 }
 
 func (c *writtenCell) isIn(content string) bool {
@@ -52,6 +71,9 @@ type invariantChecker struct {
 	changers []*openFile
 	// lockedFiles have had a POSIX lock, which the close of any descriptor ends.
 	lockedFiles []*[]*writtenCell
+	// episodes has the last episode of each file. openDescriptors is that of the current step.
+	episodes        map[*[]*writtenCell]*episode
+	openDescriptors []int
 }
 
 var errnoPattern = regexp.MustCompile(`^E(NOENT|EXIST|AGAIN|IO|STALE|INVAL|ACCES|NODEV|NOLCK)$|^no result|Error`)
@@ -59,7 +81,9 @@ var errnoPattern = regexp.MustCompile(`^E(NOENT|EXIST|AGAIN|IO|STALE|INVAL|ACCES
 // checkInvariants describes the first violation in results, if any. steps ends by reading every file and conflict copy.
 func checkInvariants(steps []step, localResults, results []string) string {
 	checker := &invariantChecker{files: map[string]*[]*writtenCell{}, descriptors: map[int]*openFile{}, lastReads: map[*[]*writtenCell]string{}}
+	checker.episodes = map[*[]*writtenCell]*episode{}
 	for index, result := range results {
+		checker.openDescriptors = steps[index].openDescriptors
 		call, local, violation := steps[index].operation, localResults[index], ""
 		dependsOnContent := slices.Contains(strings.Fields("read load store stat fstat lseek list-copies"), call.Call)
 		if result == "EIO" && checker.mayLoseEdit(call) {
@@ -113,6 +137,51 @@ func (c *invariantChecker) recordFailedCall(o operation) {
 	for _, cell := range c.allCells[cellCount:] {
 		cell.isLive = false
 	}
+	c.markAmbiguous()
+}
+
+func (c *invariantChecker) markAmbiguous() {
+	for _, last := range c.episodes {
+		last.isAmbiguous = true
+	}
+}
+
+func (c *invariantChecker) hasWritableOpen(cells *[]*writtenCell) bool {
+	return slices.ContainsFunc(c.openDescriptors, func(descriptor int) bool {
+		return c.descriptors[descriptor].cells == cells && c.descriptors[descriptor].isWritable
+	})
+}
+
+// recordOpen starts or extends an episode if opened is writable.
+func (c *invariantChecker) recordOpen(opened *openFile) {
+	switch cells := opened.cells; {
+	case c.hasWritableOpen(cells):
+		c.episodes[cells].isAmbiguous = c.episodes[cells].isAmbiguous || opened.isWritable
+	case opened.isWritable:
+		c.episodes[cells] = &episode{}
+	default:
+		opened.episode = c.episodes[cells]
+	}
+}
+
+func (c *invariantChecker) checkSettledRead(opened *openFile, content string) (violation string) {
+	if !strings.HasPrefix(content, opened.snapshot) {
+		return fmt.Sprintf("the open has read %q before", opened.snapshot)
+	}
+	last := opened.episode
+	if last == nil || last != c.episodes[opened.cells] {
+		return ""
+	}
+	if last.content != nil && *last.content != content {
+		return fmt.Sprintf("another read has returned %q since the last change", *last.content)
+	}
+	last.content, opened.snapshot = &content, content
+	for _, cell := range last.cells {
+		if cell.isLive && !last.isAmbiguous && !cell.isIn(content) {
+			return fmt.Sprintf("the saved %c is missing", cell.letter)
+		}
+	}
+	return ""
 }
 
 func (c *invariantChecker) checkCall(o operation, result string) (violation string) {
@@ -126,11 +195,18 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 		if c.files[o.Path] == nil {
 			c.files[o.Path] = new([]*writtenCell)
 		}
-		if c.descriptors[o.NewID] = (&openFile{c.files[o.Path], o.Flags&unix.O_APPEND != 0, endOfFile, false}); o.Flags&unix.O_TRUNC != 0 {
+		c.descriptors[o.NewID] = &openFile{
+			cells: c.files[o.Path], isAppender: o.Flags&unix.O_APPEND != 0, truncatedSize: endOfFile,
+			isWritable: o.Flags&unix.O_ACCMODE != unix.O_RDONLY,
+		}
+		c.recordOpen(c.descriptors[o.NewID])
+		if o.Flags&unix.O_TRUNC != 0 {
 			c.descriptors[o.NewID].truncatedSize = 0
 			c.changers = append(c.changers, c.descriptors[o.NewID])
 			replaceCells(*c.files[o.Path], 0, endOfFile)
 		}
+	case "kill":
+		c.markAmbiguous()
 	case "dup":
 		c.descriptors[o.NewID] = opened
 	case "reopen":
@@ -146,13 +222,16 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 		for index := range len(o.Data) {
 			cell := &writtenCell{o.Data[index], o.Offset + index, o.Thread, opened, true, true}
 			*opened.cells, c.allCells = append(*opened.cells, cell), append(c.allCells, cell)
+			c.episodes[opened.cells].cells = append(c.episodes[opened.cells].cells, cell)
 		}
 	case "ftruncate":
 		opened.truncatedSize = min(opened.truncatedSize, o.Length)
 		c.changers = append(c.changers, opened)
 		replaceCells(*opened.cells, o.Length, endOfFile)
 	case "truncate":
-		c.changers = append(c.changers, &openFile{cells: c.files[o.Path]})
+		truncator := &openFile{cells: c.files[o.Path], isWritable: true}
+		c.changers = append(c.changers, truncator)
+		c.recordOpen(truncator)
 		replaceCells(*c.files[o.Path], o.Length, endOfFile)
 	case "rename":
 		moved := c.files[o.Path]
@@ -168,14 +247,14 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 			c.lockedFiles = append(c.lockedFiles, opened.cells)
 		}
 		for _, other := range c.descriptors {
-			other.mayAdvance = true
+			other.mayAdvance, other.snapshot = true, ""
 		}
 		for _, cell := range c.allCells {
 			cell.isRecent = cell.isRecent && !c.mayConflict(cell.writer)
 		}
 	case "read", "load":
 		c.lastReads[opened.cells] = result
-		return checkRead(opened, o.Thread, result)
+		return cmp.Or(checkRead(opened, o.Thread, result), c.checkSettledRead(opened, result))
 	case "list-copies":
 		return c.checkSurvival(strings.Split(strings.Trim(result, "[]"), "]["))
 	}
@@ -219,4 +298,30 @@ func (c *invariantChecker) checkSurvival(copies []string) (violation string) {
 		}
 	}
 	return ""
+}
+
+func TestInvariantsRejectStaleAndMixedReads(t *testing.T) {
+	const prelude = `t0 open 2 a CREAT|RDWR; t0 write 2 xx 0; t0 close 2; `
+	for name, variant := range map[string]struct{ calls, lastRead, expected string }{
+		"save is missing": {
+			`t0 open 3 a RDWR; t0 write 3 y 0; t0 close 3; t1 open 4 a RDONLY; t1 read 4`, "xx", "saved y is missing"},
+		"hosts differ": {
+			`t0 open 3 a RDWR; t1 open 4 a RDWR; t0 write 3 y 0; t0 close 3; t1 close 4;
+			t0 open 5 a RDONLY; t0 read 5; t1 open 6 a RDONLY; t1 read 6`, "xx", "another read has returned"},
+		"snapshot changes": {
+			`t1 open 3 a RDONLY; t1 read 3; t0 open 4 a RDWR; t0 write 4 yy 0; t0 close 4; t1 read 3`, "xy", "has read"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			parsed := program{hostCount: 2, isUnrestricted: true}
+			parsed.parseOperations(t, prelude+variant.calls)
+			steps := parsed.predictSteps()[:len(parsed.operations)]
+			var results []string
+			for _, next := range steps {
+				results = append(results, next.mount)
+			}
+			require.Empty(t, checkInvariants(steps, results, results))
+			wrong := append(slices.Clone(results[:len(results)-1]), variant.lastRead)
+			require.Contains(t, checkInvariants(steps, results, wrong), variant.expected)
+		})
+	}
 }

@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,6 +29,8 @@ type step struct {
 	operation
 	host int
 	prediction
+	// openDescriptors lists those of all processes before the operation.
+	openDescriptors []int
 }
 
 // predictSteps runs p on the model, closes every descriptor and reads every file. It returns nil
@@ -40,9 +44,13 @@ func (p program) predictSteps() (steps []step) {
 				return
 			}
 			host := state.threads[next.Thread].host
+			var openDescriptors []int
+			for _, owner := range state.threads {
+				openDescriptors = slices.AppendSeq(openDescriptors, maps.Keys(owner.descriptors))
+			}
 			predicted := state.applyOperation(next)
 			next.Blocks = predicted.local == "" && (next.Blocks || p.hostCount > 1)
-			steps = append(steps, step{next, host, predicted})
+			steps = append(steps, step{next, host, predicted, openDescriptors})
 			state.rejectIf(p.isIdentical && predicted.mount != predicted.local)
 		}
 	}
@@ -101,6 +109,32 @@ func generateProgram(seed uint64, isUnrestricted bool) program {
 		}
 	}
 	return result
+}
+
+// A call that the model rejects is judged only by the invariants, so each new rejection weakens the comparison.
+func TestModelDecidesMostCalls(t *testing.T) {
+	const maxRejectedPercent = 1
+	var validCount, rejectedCount int
+	for seed := range uint64(300) {
+		generated, accepted := generateProgram(seed, true), program{}
+		accepted.hostCount = generated.hostCount
+		for _, next := range generated.operations {
+			extended := accepted
+			extended.operations, extended.isUnrestricted = append(slices.Clone(accepted.operations), next), true
+			if extended.predictSteps() == nil {
+				continue
+			}
+			validCount++
+			extended.isUnrestricted = false
+			if extended.predictSteps() == nil {
+				rejectedCount++
+			} else {
+				accepted = extended
+			}
+		}
+	}
+	require.LessOrEqual(t, 100*rejectedCount, maxRejectedPercent*validCount,
+		"the model rejects %d of %d valid calls", rejectedCount, validCount)
 }
 
 func drawOperations(random *rand.Rand, state *model, call string, usedPaths []string, id int) []operation {

@@ -10,7 +10,7 @@ func TestSharedOpens(t *testing.T) {
 	}
 	for _, name := range []string{
 		"lock-advances-one-handle", "concurrent-opens", "unsaved-visibility", "lock-scope",
-		"extending-rewrite", "own-saves", "bind-mount",
+		"extending-rewrite", "own-saves",
 	} {
 		delete(scenarios, name)
 	}

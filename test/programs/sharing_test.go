@@ -1,7 +1,9 @@
 package programs
 
 import (
+	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,7 +24,8 @@ func listSharingScenarios(t *testing.T) map[string]func(scenario) {
 			if strings.HasPrefix(s.name, "bind-") {
 				s.requireRoot()
 			}
-			s.runScript(`python3 -B -X faulthandler "$PROGRAM"`, "PROGRAM="+path)
+			sharesOpens := fmt.Sprint("SHARES_OPENS=", slices.Contains(s.cluster.Config.MountArgs, "--shared-opens"))
+			s.runScript(`python3 -B -X faulthandler "$PROGRAM"`, "PROGRAM="+path, sharesOpens)
 		}
 	}
 	return scenarios

@@ -30,6 +30,10 @@ var regressionSeeds = []uint64{
 	1130088, 1210698, 1243240, 1254246, 1335350, 1377927, 2006183, 3218498,
 }
 
+// regressionScheduleCount is the number of runs of each of those programs, half of them with trustsEvents. A change of
+// the engine's requests changes what a seed's schedule does.
+const regressionScheduleCount = 100
+
 var defaultRaceWindow = engine.RaceWindow{Fixed: 2 * time.Second, PerMiB: time.Second}
 
 // scenario is the input of one simulation, other than its schedule.
@@ -168,31 +172,38 @@ func TestRandomSchedulesWithMultipartExportsKeepPromises(t *testing.T) {
 func checkRandomSchedules(t *testing.T, generate func(*rand.Rand) scenario) {
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := uint64(0); index < *seedCount+uint64(len(regressionSeeds)) && ctx.Err() == nil; index++ {
-		seed := *firstSeed + index
-		if index >= *seedCount {
-			seed = regressionSeeds[index-*seedCount]
+	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+		group.Go(func() error { return checkSeed(seed, 0, generate) })
+	}
+	for _, seed := range regressionSeeds {
+		for schedule := range uint64(regressionScheduleCount) {
+			group.Go(func() error {
+				return checkSeed(seed, schedule/2, func(random *rand.Rand) scenario {
+					s := generate(random)
+					s.trustsEvents = schedule%2 == 1
+					return s
+				})
+			})
 		}
-		group.Go(func() error { return checkSeed(seed, generate) })
 	}
 	require.NoError(t, group.Wait())
 }
 
-func checkSeed(seed uint64, generate func(*rand.Rand) scenario) error {
+func checkSeed(seed, schedule uint64, generate func(*rand.Rand) scenario) error {
 	s := generate(rand.New(rand.NewPCG(seed, 0)))
 	err := checkScenario(s, func() chooser {
-		random := rand.New(rand.NewPCG(seed, 1))
+		random := rand.New(rand.NewPCG(seed, 1+schedule))
 		return &randomChooser{random, 5 + random.IntN(90), random.IntN(30), random.IntN(5), s.lateWritePercent}
 	})
 	if err != nil {
-		return fmt.Errorf("%w (-first-seed %d)", err, seed)
+		return fmt.Errorf("%w (-first-seed %d, schedule %d)", err, seed, schedule)
 	}
 	return nil
 }
 
 // See journal/repeated-export-at-failover.md. A change of the engine's requests can move the bug to another seed.
 func TestKnownBugRepeatedExportMakesASaveAConflictCopy(t *testing.T) {
-	err := checkSeed(1723011, func(random *rand.Rand) scenario {
+	err := checkSeed(1723011, 0, func(random *rand.Rand) scenario {
 		s := generateScenario(random, "")
 		s.trustsEvents = false
 		return s

@@ -26,7 +26,7 @@ for flags in os.O_RDONLY, os.O_RDWR:
             assert_equal(content, mapping[:])
         for descriptor, expected in content_by_descriptor.items():
             assert_equal(expected, read_descriptor(descriptor))
-    if flags == os.O_RDONLY:
+    if flags == os.O_RDONLY and not SHARES_OPENS:  # Shared opens see each other's writes.
         bound.write_bytes(b"rewritten")
         assert_equal({"f": b"rewritten"}, read_tree())
     for descriptor, expected in content_by_descriptor.items():

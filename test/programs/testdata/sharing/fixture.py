@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HOSTS = H0, H1, H2 = [Path(os.environ[f"H{index}"]) for index in range(3)]
+SHARES_OPENS = os.environ["SHARES_OPENS"] == "true"
 
 
 def assert_equal(expected, actual):
