@@ -66,10 +66,39 @@ func (s *suspendedScript) finishScript() error {
 	return errors.Join(os.WriteFile(s.signalDirectory+"/resumed", nil, 0o600), <-s.result)
 }
 
+// orphanBody starts a process without descriptor 9 that replaces $name, and awaitOrphan exits with its status.
+const (
+	orphanBody  = `bash -c 'suspend; cp stale $name; echo $? > $signals/status' 9>&- &`
+	awaitOrphan = `until [ -s $signals/status -o ! -d $signals ]; do sleep 0.1; done; exit $(< $signals/status)`
+)
+
+// Each case has its own cluster, because the lost lock of one would fence the orphans of all.
+func TestOrphanOfExpiredLockHolderIsFencedBelowASubreaper(t *testing.T) {
+	t.Parallel()
+	const lock = `exec 9< doc.lock; flock 9; `
+	for name, job := range map[string]string{
+		"own session":       lock + `(setsid ` + orphanBody + `); `,
+		"own process group": lock + `(set -m; ` + orphanBody + `); `,
+		"opener has exited": `(` + lock + `setsid ` + orphanBody + ` (` + awaitOrphan + `) &); `,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+			f.hosts[1].runScript("printf stale > stale; touch doc.lock")
+			quoted := "'" + strings.ReplaceAll(job+awaitOrphan, "'", `'\''`) + "'"
+			script := f.startSuspendedScript("export name=doc job=" + quoted + "; " + formatPython(`
+PR_SET_CHILD_SUBREAPER = 36
+assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+time.sleep(0.02)  # /proc rounds its start time to 10 ms.
+sys.exit(subprocess.run(["bash", "-c", os.environ["job"]]).returncode)`))
+			f.expireLease(func() { f.takeLock("doc") })
+			require.ErrorContains(t, script.finishScript(), "Input/output error")
+			f.hosts[1].requireContent("doc", "successor")
+		})
+	}
+}
+
 func TestDescendantsOfExpiredLockHolderChangeNothing(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{})
-	const orphanBody = `bash -c 'suspend; cp stale $name; echo $? > $signals/status' 9>&- &`
-	const awaitOrphan = `until [ -s $signals/status -o ! -d $signals ]; do sleep 0.1; done; exit $(< $signals/status)`
 	scripts := map[string]string{
 		"no-descriptor":       `flock --close $name.lock bash -c 'suspend; cp stale $name'`,
 		"locker-exited":       `exec 9< $name.lock; flock 9; suspend; cp stale $name 9<&-; exit`,
@@ -81,15 +110,6 @@ func TestDescendantsOfExpiredLockHolderChangeNothing(t *testing.T) {
 		"daemon":              `exec 9< $name.lock; flock 9; (setsid ` + orphanBody + `); ` + awaitOrphan,
 		"opener-exited":       `(exec 9< $name.lock; flock 9; (` + orphanBody + ` wait) &); ` + awaitOrphan,
 		"orphan-of-inheritor": `(exec 9< $name.lock; flock 9; ( (` + orphanBody + `); ` + awaitOrphan + `) &); ` + awaitOrphan,
-	}
-	scripts["daemon-of-exited-opener"] = `(exec 9< $name.lock; flock 9; setsid ` + orphanBody + ` (` + awaitOrphan + `) &); ` +
-		awaitOrphan
-	scripts["own-process-group"] = `exec 9< $name.lock; flock 9; (set -m; ` + orphanBody + `); ` + awaitOrphan
-	for _, name := range []string{"orphan", "daemon", "orphan-of-inheritor", "daemon-of-exited-opener", "own-process-group"} {
-		scripts[name+"-below-subreaper"] = "export job='" + strings.ReplaceAll(scripts[name], "'", `'\''`) + "'; " + formatPython(`
-PR_SET_CHILD_SUBREAPER = 36
-assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
-sys.exit(subprocess.run(["bash", "-c", os.environ["job"]]).returncode)`)
 	}
 	// A later child of a holder's ancestor could be its orphan. /proc rounds the start time of this one to 10 ms.
 	bystander := f.startSuspendedScript(`sleep 0.02; suspend; sh -c "printf 'new lease' > unrelated"; exit`)
