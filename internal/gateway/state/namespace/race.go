@@ -18,7 +18,7 @@ import (
 // and EntrySync.PathImportIndex.
 
 const (
-	tableVacantWrite = 0x57 // era, directory, name: ObjectWrite. era, 0, prefix: RemovedDirectory. Alone: the last era of those.
+	tableVacantWrite = 0x57 // era, directory, name: ObjectWrite. era, 0, prefix: RemovedDirectory. Alone: the last era of those. See also object_copies.go.
 	// generationsPerEra makes a vacant name remember its object write for more than a day.
 	generationsPerEra = 1024
 )
@@ -212,10 +212,15 @@ func (w *ObjectWrite) preserve(txn *statemachine.Txn, directory *Directory, name
 	if w == nil || w.Object == nil {
 		return false
 	}
+	if hasIntactCopy(txn, directory, w.Object) {
+		w.Object = nil
+		return true
+	}
 	content := &model.Snapshot{
 		Stat: model.Stat{Kind: w.Kind, Attributes: w.Attributes, Size: w.Object.Size}, Extents: model.Extents{{Length: w.Object.Size, Object: w.Object}},
 	}
 	duplicate := createConflictCopy(txn, directory, name, content, BucketAuthor, CauseUnseenObject)
+	recordObjectCopy(txn, directory, w.Object, duplicate)
 	duplicate.Sync.Replaced, duplicate.NeedsMetadata, w.Object = w.Object, w.NeedsMetadata, nil
 	duplicate.Sync.HasUnreadPredecessor = w.NeedsMetadata
 	PutEntry(txn, duplicate)

@@ -374,7 +374,9 @@ func (r *replacement) hasReadOnlyBefore(v victim) bool {
 		return read.Inode == v.write.Stamp.Inode && read.Revision < v.write.Revision
 	}
 	isCopyOfReadBytes := v.isInEntry() && v.entry.Stat.CopyFloor != 0 && r.hasReadBytes(v.entry)
-	return v.write.followsRead(*read) && !isCopyOfReadBytes
+	// A read through another hard link has the ImportIndex of that name.
+	hasReadInode := v.isInEntry() && read.Inode == v.entry.Stat.Inode && read.Revision >= v.entry.Stat.ImportRevision
+	return v.write.followsRead(*read) && !isCopyOfReadBytes && !hasReadInode
 }
 
 // hasReadWrite reports whether the process has read the write of v, or later content of its name or inode.
