@@ -13,12 +13,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
-// readCounter returns the value of the first gateway's metric name, which has no labels.
-func (f *fixture) readCounter(name string) int {
+// readCounter returns the sum over the gateways of the metric name, which has no labels.
+func (f *fixture) readCounter(name string) (sum int) {
 	f.t.Helper()
-	response, err := http.Get("http://" + f.cluster.Info.Gateways[0].DebugAddress + "/metrics")
+	for _, gateway := range f.cluster.Info.Gateways {
+		sum += f.readGatewayCounter(gateway.DebugAddress, name)
+	}
+	return sum
+}
+
+func (f *fixture) readGatewayCounter(address, name string) int {
+	f.t.Helper()
+	response, err := http.Get("http://" + address + "/metrics")
 	require.NoError(f.t, err)
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
@@ -151,4 +160,46 @@ func TestPermissionCheckReadsOnlyTheUnusedKeysThatReplacedAVersion(t *testing.T)
 	f.deleteNoncurrentVersions()
 	f.startSuccessorCluster()
 	f.requirePermissions(map[string]string{"in/doc": "1001:1001 600", "in/0": "0:0 644"})
+}
+
+func TestLateEventOfAPrivateVersionVerifiesItsUnusedKey(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startMinimalCluster(t)
+	postEvent := f.startWebhook("--eager-import-rate=0", "--scan-rate=1")
+	f.keepDirectoryListed()
+	f.waitForImportsFromEvents("")
+	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	f.putObjectWithUserMetadata("doc", "first", privateFileMetadata)
+	lateEvent := f.formatEvent("ObjectCreated:Put", "doc")
+	f.setStoreFaults(control.Faults{})
+	f.importFromEvents(1, func() { f.putObject("doc", "second") })
+	postEvent(lateEvent)
+	f.deleteNoncurrentVersions()
+	f.requirePermissions(map[string]string{"doc": "1001:1001 600"})
+}
+
+func TestRecoveryKeepsThePermissionsOfUnusedKeys(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startPrivateCluster(t, devcluster.Config{
+		Gateways: 3, Stores: 1, Hosts: 1, GatewayArgs: []string{"--eager-import-rate=0", "--scan-rate=1"},
+	})
+	f.hosts[0].runScript("mkdir -m 750 in")
+	f.runTool("sync", f.directory)
+	f.waitForImportsFromEvents("in/")
+	f.importFromEvents(2, func() {
+		f.putObject("in/plain", "body")
+		f.putOverPrivateVersion("in/private")
+	})
+	// The wider marker waits for the verification of both keys.
+	f.applyToGateways(control.Rule{
+		Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "in/p",
+	})
+	f.hosts[0].runScript("chmod 755 in")
+	f.runTool("node", "wait") // The survivor must have the entries.
+	f.cluster.Gateways[1].Kill()
+	f.cluster.Gateways[2].Kill()
+	f.setStoreFaults(control.Faults{})
+	f.runTool("recover", "--lost", "2,3")
+	f.waitForOutput(f.hosts[0], "cat in/plain", "body")
+	f.requirePermissions(map[string]string{"in/plain": "0:0 640", "in/private": "1001:1001 600"})
 }

@@ -104,6 +104,8 @@ type unstoredPermissions struct {
 	permissions model.Attributes
 	// source is the version of the entry that had permissions, or nil if a chmod or chown has followed it.
 	source *model.ObjectRef
+	// isUnverified means that permissions are only inherited, and the older versions of key can store others.
+	isUnverified bool
 }
 
 func (s *Server) selectExposedEntries(order *permissionOrder, page *bucketsync.EntrySummaries) (files []unstoredPermissions, next []permissionOrder) {
@@ -124,7 +126,10 @@ func (s *Server) selectExposedEntries(order *permissionOrder, page *bucketsync.E
 			}
 			next = append(next, child)
 		} else if isUnstored {
-			files = append(files, unstoredPermissions{order.Prefix + keymap.DecodeName(entry.Location.Name), entry.Location, permissions, entry.Sync.Source})
+			files = append(files, unstoredPermissions{
+				key: order.Prefix + keymap.DecodeName(entry.Location.Name), location: entry.Location,
+				permissions: permissions, source: entry.Sync.Source, isUnverified: engine.IsUnverified(&entry),
+			})
 		}
 	}
 	if page.Next != "" {
@@ -183,6 +188,12 @@ func (s *Server) updateRootPermissions(ctx context.Context, caller shard.Recover
 // storeKeyPermissions reports a key that the store refuses. The entry of such a file gets its permissions from an annotation.
 func (s *Server) storeKeyPermissions(ctx context.Context, caller shard.RecoveryCaller, unstored *unstoredPermissions) error {
 	isOutdated, refusal := s.hasLaterPermissions(ctx, unstored.key, unstored.source)
+	if refusal == nil && !isOutdated && unstored.isUnverified {
+		version := &bucket.Version{Object: bucket.Object{ObjectRef: *unstored.source}}
+		var kept keptPermissions
+		kept, refusal = s.findKeptPermissions(ctx, version, protocol.SetPermissions)
+		(protocol.SetPermissions &^ kept.missing).Copy(&unstored.permissions, &kept.attributes)
+	}
 	if refusal == nil && !isOutdated {
 		refusal = s.addPermissions(ctx, unstored.key, unstored.permissions)
 	}

@@ -95,6 +95,8 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		case isNew && (mayBeDeleted || len(hints.Created) > 0):
 			// The tombstone keeps a listing or a trusted event from before the delete from importing the key.
 			err = e.advanceRecord(ctx, state, keytable.Transition{Import: &keytable.Import{}})
+		case current != nil:
+			err = e.verifyAfterLateEvent(ctx, state, current, hints.Created)
 		}
 		if err != nil {
 			return err

@@ -81,16 +81,39 @@ func (e *Engine) applyImportOverUnverified(
 	if isAccepted || err != nil || request.Directory == 0 {
 		return isAccepted, err
 	}
-	query := &bucketsync.KeyLocation{Directory: request.Directory, Key: state.Name}
-	source, err := bucketsync.GetExportSource.Call(ctx, e.Caller, request.Directory.Home(), query)
+	wasUnverified, err := e.verifyKey(ctx, request.Directory, state.Name)
+	if err != nil || !wasUnverified {
+		return false, err
+	}
+	return e.applyImportWithPermissions(ctx, state, request)
+}
+
+// verifyKey is verifyFile for the entry of key, which is in directory.
+func (e *Engine) verifyKey(ctx context.Context, directory model.InodeID, key string) (wasUnverified bool, err error) {
+	query := &bucketsync.KeyLocation{Directory: directory, Key: key}
+	source, err := bucketsync.GetExportSource.Call(ctx, e.Caller, directory.Home(), query)
 	if err != nil || !source.Sync.IsUnverified(source.NeedsMetadata) {
 		return false, IgnoreStale(err)
 	}
 	_, err = e.verifyFile(ctx, source.File.Location)
-	if err != nil {
-		return false, err
+	return true, err
+}
+
+// verifyAfterLateEvent verifies the entry of current if announced has a version below it that no import has read. That
+// can have permissions to keep, and can expire before the entry's first use.
+func (e *Engine) verifyAfterLateEvent(
+	ctx context.Context, state keyState, current *bucket.Object, announced []model.VersionID,
+) error {
+	isUnread := func(version model.VersionID) bool { return !state.Record.Knows(version) }
+	if !lacksPermissions(current) || !slices.ContainsFunc(announced, isUnread) {
+		return nil
 	}
-	return e.applyImportWithPermissions(ctx, state, request)
+	prefix, _ := keymap.SplitKey(state.Name)
+	directory, err := e.findDirectory(ctx, prefix)
+	if directory != 0 && err == nil {
+		_, err = e.verifyKey(ctx, directory, state.Name)
+	}
+	return err
 }
 
 // VerifyFollowingEntries verifies those of the limit entries after location that need it.
