@@ -11,6 +11,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
 func TestBrieflyUnreadableObjectsGetTheirAttributes(t *testing.T) {
@@ -74,5 +75,8 @@ func checkFailingKey(t *testing.T, f *fixture) {
 		return nil
 	})
 	f.setStoreFaults(control.Faults{})
-	f.waitForTree(tree{"in/a": "a", "in/failing": "failing", "in/z": "z"})
+	inner := &fixture{t: t, cluster: f.cluster, directory: f.directory + "/in"}
+	f.waitForOutput(f.hosts[0], "cat in/* 2>&1 || true", "afailingz")
+	inner.bucket = s3client.New(&f.cluster.Info, inner.directory+"/")
+	require.NoError(t, inner.compareBucket(tree{"a": "a", "failing": "failing", "z": "z"}))
 }

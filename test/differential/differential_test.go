@@ -83,15 +83,17 @@ func (r *runner) compareRuns(cluster *devcluster.Cluster, p program, lagTimeout 
 	localDirectory, err := os.MkdirTemp("", "duplexfs-differential-")
 	require.NoError(r.t, err)
 	defer os.RemoveAll(localDirectory)
-	checkResults := describeMismatch
 	if p.isUnrestricted {
 		expectedLocal, expectedMount = nil, nil
 	}
 	localResults := r.runSteps(steps, expectedLocal, p.cellBytes, []string{localDirectory}, 0)
-	if p.isUnrestricted {
-		checkResults = func(steps []step, _, results []string) string { return checkInvariants(steps, localResults, results) }
+	checkResults := func(expected, results []string, isMount bool) string {
+		if p.isUnrestricted {
+			return checkInvariants(steps, localResults, results, isMount)
+		}
+		return describeMismatch(steps, expected, results)
 	}
-	require.Empty(r.t, checkResults(steps, expectedLocal, localResults), "the oracle is wrong about the local file system")
+	require.Empty(r.t, checkResults(expectedLocal, localResults, false), "the oracle is wrong about the local file system")
 
 	mountDirectory, err := os.MkdirTemp(cluster.Hosts[0].MountPath, "")
 	require.NoError(r.t, err)
@@ -99,7 +101,7 @@ func (r *runner) compareRuns(cluster *devcluster.Cluster, p program, lagTimeout 
 	for _, host := range cluster.Hosts[:p.hostCount] {
 		directories = append(directories, filepath.Join(host.MountPath, filepath.Base(mountDirectory)))
 	}
-	return checkResults(steps, expectedMount, r.runSteps(steps, expectedMount, p.cellBytes, directories, lagTimeout))
+	return checkResults(expectedMount, r.runSteps(steps, expectedMount, p.cellBytes, directories, lagTimeout), true)
 }
 
 func describeMismatch(steps []step, expected, results []string) string {

@@ -25,7 +25,8 @@ import (
 //     If the grant of a lock has followed its open, a truncation can take effect as late as the next write through that.
 //  5. A read is settled if the file has had no writable open since before its own open. Settled reads without a change
 //     between them are equal on all hosts. They have the cells of the last writer, if that was alone and not killed.
-//  6. After a settled read, the reads of that open begin with the same cells until the next grant of a lock.
+//  6. After a settled read, the reads of that open begin with the same cells until the next grant of a lock. This
+//     one does not hold on the local file system.
 
 // writtenCell is one cell of a successful write. The offset of an append is unknown.
 type writtenCell struct {
@@ -74,14 +75,15 @@ type invariantChecker struct {
 	// episodes has the last episode of each file. openDescriptors is that of the current step.
 	episodes        map[*[]*writtenCell]*episode
 	openDescriptors []int
+	isMount         bool
 }
 
 var errnoPattern = regexp.MustCompile(`^E(NOENT|EXIST|AGAIN|IO|STALE|INVAL|ACCES|NODEV|NOLCK)$|^no result|Error`)
 
 // checkInvariants describes the first violation in results, if any. steps ends by reading every file and conflict copy.
-func checkInvariants(steps []step, localResults, results []string) string {
+func checkInvariants(steps []step, localResults, results []string, isMount bool) string {
 	checker := &invariantChecker{files: map[string]*[]*writtenCell{}, descriptors: map[int]*openFile{}, lastReads: map[*[]*writtenCell]string{}}
-	checker.episodes = map[*[]*writtenCell]*episode{}
+	checker.episodes, checker.isMount = map[*[]*writtenCell]*episode{}, isMount
 	for index, result := range results {
 		checker.openDescriptors = steps[index].openDescriptors
 		call, local, violation := steps[index].operation, localResults[index], ""
@@ -165,7 +167,7 @@ func (c *invariantChecker) recordOpen(opened *openFile) {
 }
 
 func (c *invariantChecker) checkSettledRead(opened *openFile, content string) (violation string) {
-	if !strings.HasPrefix(content, opened.snapshot) {
+	if c.isMount && !strings.HasPrefix(content, opened.snapshot) {
 		return fmt.Sprintf("the open has read %q before", opened.snapshot)
 	}
 	last := opened.episode
@@ -319,9 +321,9 @@ func TestInvariantsRejectStaleAndMixedReads(t *testing.T) {
 			for _, next := range steps {
 				results = append(results, next.mount)
 			}
-			require.Empty(t, checkInvariants(steps, results, results))
+			require.Empty(t, checkInvariants(steps, results, results, true))
 			wrong := append(slices.Clone(results[:len(results)-1]), variant.lastRead)
-			require.Contains(t, checkInvariants(steps, results, wrong), variant.expected)
+			require.Contains(t, checkInvariants(steps, results, wrong, true), variant.expected)
 		})
 	}
 }

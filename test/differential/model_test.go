@@ -131,6 +131,11 @@ func (m *model) applyCall(o operation) prediction {
 		return predictSame(m.openPath(o))
 	case "reopen":
 		m.rejectIf(h.file.remover != nil) // A removed file has no newest revision.
+		for _, held := range m.grants {
+			if held.thread == m.thread && held.file == h.file {
+				held.reopened = append(held.reopened, h)
+			}
+		}
 		m.caller.descriptors[o.NewID] = m.openHandle(h.file, unix.O_RDONLY)
 	case "dup":
 		m.caller.descriptors[o.NewID] = h
@@ -271,7 +276,7 @@ func (m *model) syncHandle(h *handle) {
 		// Does a lock cover earlier writes, or those of another process that has inherited the handle?
 		m.rejectIf(isEdit && slices.ContainsFunc(m.grants, func(held *grant) bool {
 			return isGuard(held) && !slices.ContainsFunc(other.changes, func(made change) bool {
-				return made.thread == held.thread && made.time > held.firstTime
+				return made.thread == held.thread && made.time > held.firstThreadTime
 			})
 		}))
 		if isEdit && !slices.ContainsFunc(m.grants, isGuard) {

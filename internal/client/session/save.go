@@ -126,7 +126,11 @@ func (f *File) Sync(caller Caller) error {
 	h.writing.isUnsynced = false
 	h.previewWriters()
 	for _, other := range h.inode.listWriters(h.readsChangesOf) {
-		err = cmp.Or(err, other.save(ctx, &saveOptions{caller: caller}))
+		options := &saveOptions{caller: caller}
+		if !h.IsPreviewing(other.Handle) && h.inode.newest.AppendBase > h.Base().Stat.Revision {
+			options = &saveOptions{isImplicit: true} // h cannot read these appends, so it must not follow their save.
+		}
+		err = cmp.Or(err, other.save(ctx, options))
 	}
 	err = cmp.Or(h.save(ctx, &saveOptions{caller: caller}), err)
 	for _, other := range h.inode.listWriters(func(other *openHandle) bool { return other != h && other.hasWrites() }) {

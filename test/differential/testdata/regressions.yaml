@@ -264,3 +264,6 @@ unrestricted close of a later descriptor reports the save of its unlock:
 later truncation of a descendant decides the size:
   t0 open 2 a CREAT|RDWR; t0 write 2 HHH 4; t0 fsync 2; t0 store 2 YYY 1; t0 close 2; t0 open 3 a TRUNC|WRONLY;
   t0 fork 4; t4 truncate a 1
+fsync does not advance its handle with an append that it cannot read:
+  t0 open 2 a CREAT|RDWR; t0 write 2 SSSSSSSS 0; t0 fsync 2; t0 read 2; t1 open 3 a APPEND|RDWR; t1 truncate a 5; t1 write 3 b 0;
+  t0 fsync 2; t0 read 2
