@@ -82,6 +82,51 @@ require_equal(read_locked(writer), b"` + variant.writable + `")`)
 	}
 }
 
+func TestLockThatASaveCouldNotRecordGivesNoOldContent(t *testing.T) {
+	useSharedCluster(t).runPython(guardedTable + `
+names, size = [str(number) for number in range(65)], 300_000
+for name in names:
+    write_file(remote + name, b"")
+write_file(local + "table", b"o" * size)
+
+def update_under_all_locks():
+    for name in names:
+        fcntl.flock(os.open(remote + name, os.O_RDWR), fcntl.LOCK_EX)
+    write_file(remote + "table", b"NEW", 0)
+
+def read_under_lock(name):
+    reader = os.open(local + "table", os.O_RDONLY)
+    require_equal(os.pread(reader, 4, 0), b"oooo")
+    os.write(ready[1], b".")
+    os.read(updated[0], 1)
+    fcntl.flock(os.open(local + name, os.O_RDONLY), fcntl.LOCK_SH)
+    try:
+        require_equal(os.pread(reader, 4, 0), b"NEWo")
+    except OSError as error:
+        require_equal(error.errno, errno.EIO)
+        os.write(ready[1], b"!")
+        require_equal(read_file(local + "table")[:4], b"NEWo")
+
+ready, updated = os.pipe(), os.pipe()
+readers = [start_process(read_under_lock, name) for name in names]
+for name in names:
+    os.read(ready[0], 1)
+join_processes([start_process(update_under_all_locks)])
+os.write(updated[1], b"." * len(names))
+join_processes(readers)
+require_equal(os.read(ready[0], 99), b"!")`)
+}
+
+func TestLockAdvancesAReaderThatHasManyOtherLocks(t *testing.T) {
+	useSharedCluster(t).runPython(guardedTable + `
+for number in range(200):
+    fcntl.flock(os.open(f"{local}{number}", os.O_RDWR | os.O_CREAT), fcntl.LOCK_SH)
+reader = os.open(local + "table", os.O_RDONLY)
+for content in b"one.", b"two.", b"six.", b"ten.":
+    update_table(content)
+    require_equal(read_locked(reader), content)`)
+}
+
 func TestInheritedLockGuardsAnEditAmongOtherDaemonsOfASubreaper(t *testing.T) {
 	useSharedCluster(t).runPython(guardedTable + `
 import ctypes

@@ -40,3 +40,29 @@ for name, size in ("small", 9000), ("large", 300_000):
         fcntl.flock(lock, fcntl.LOCK_EX)
     require_equal(ctypes.string_at(address + size - 10_000, 10_000), b"b" * 10_000)`)
 }
+
+func TestLockOnAnotherFileExtendsAWritableMapping(t *testing.T) {
+	useSharedCluster(t).runPython(`
+import ctypes
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+write_file(remote + "lock", b"")
+write_file(remote + "table", b"a" * 5000)
+lock, table = os.open(local + "lock", os.O_RDWR), os.open(local + "table", os.O_RDWR)
+address = libc.mmap(None, 1 << 20, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, table, 0)
+require_equal(ctypes.string_at(address, 1), b"a")
+
+write_file(remote + "table", b"b" * 20_000, 0)
+fcntl.flock(lock, fcntl.LOCK_EX)
+require_equal(ctypes.string_at(address + 19_999, 1), b"b")
+ctypes.memset(address + 19_998, ord("c"), 1)
+fcntl.flock(lock, fcntl.LOCK_UN)
+expected = b"b" * 19_998 + b"cb"
+require_equal(read_file(remote + "table"), expected)
+
+# A lock under which the mapping is not used leaves it its revision.
+write_file(remote + "table", b"d" * 50_000, 0)
+fcntl.flock(lock, fcntl.LOCK_EX)
+fcntl.flock(lock, fcntl.LOCK_UN)
+require_equal([send_file(table), os.fstat(table).st_size, ctypes.string_at(address, 20_000)], [expected, 20_000, expected])`)
+}

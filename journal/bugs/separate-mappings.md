@@ -15,5 +15,5 @@ It picks the older meta page, and overwrites the last commit. Its save starts fr
 
 SQLite's WAL mode is not affected, because each of its unlocks saves the mapping.
 
-**Limits.** It is a guard, not a proof. It covers one host and `write`, not LMDB's `MDB_WRITEMAP` or a second host. A program that locks records of a mapped index, and syncs an unlocked data file
+**Limits.** It is a guard, not a proof. It covers one host. With `MDB_WRITEMAP` the edit is a store, so a write-back makes the same check: the stores become a conflict copy, and each `msync` fails. A program that locks records of a mapped index, and syncs an unlocked data file
 before it unlocks, can make a concurrent writer of that file fail.

@@ -16,8 +16,8 @@ import (
 // lmdbProgram takes a directory and a role. Each commit of a writer adds one key and increments a counter.
 const lmdbProgram = `
 import itertools, lmdb, sys, time
-directory, role = sys.argv[1:]
-environment = lmdb.open(directory, map_size=1 << 28, readonly=role in ("list", "follow"))
+directory, role, *options = sys.argv[1:]
+environment = lmdb.open(directory, map_size=1 << 28, readonly=role in ("list", "follow"), writemap="writemap" in options)
 
 def read_keys():
     with environment.begin() as transaction:
@@ -44,8 +44,9 @@ elif role != "create":
 `
 
 // newLMDBCommand uses the interpreter for which the distribution installs the binding.
-func (d databaseTest) newLMDBCommand(hostIndex int, role string) *exec.Cmd {
-	return d.newCommand("/usr/bin/python3", "-c", lmdbProgram, d.getDataDirectory(hostIndex), role)
+func (d databaseTest) newLMDBCommand(hostIndex int, role string, options ...string) *exec.Cmd {
+	arguments := append([]string{"-c", lmdbProgram, d.getDataDirectory(hostIndex), role}, options...)
+	return d.newCommand("/usr/bin/python3", arguments...)
 }
 
 // startLMDBWriters starts the others after the first commit of the first.
@@ -79,10 +80,11 @@ func TestLMDBLosesNoCommitByDefault(t *testing.T) {
 // The second writer reads the lock file's outdated transaction number, and then the newest revision of the data.
 func TestLMDBWriterThatStartsLaterOverwritesNoCommitByDefault(t *testing.T) {
 	t.Parallel()
-	for _, ending := range []string{"first-stays", "first-ends"} {
-		t.Run(ending, func(t *testing.T) {
+	for _, name := range []string{"first-stays", "first-ends", "first-stays+writemap", "first-ends+writemap"} {
+		t.Run(name, func(t *testing.T) {
+			ending, option, _ := strings.Cut(name, "+")
 			d, acknowledged := startDatabaseTest(t), &acknowledgements{}
-			first, second := d.newLMDBCommand(0, "first"), d.newLMDBCommand(0, "second")
+			first, second := d.newLMDBCommand(0, "first", option), d.newLMDBCommand(0, "second", option)
 			firstInput, firstErr := first.StdinPipe()
 			secondInput, secondErr := second.StdinPipe()
 			require.NoError(t, errors.Join(firstErr, secondErr))

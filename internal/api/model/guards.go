@@ -7,8 +7,12 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 
-// MaxGuardCount is the most lock files that one save names.
+// MaxGuardCount is the most lock files that Guards lists.
 const MaxGuardCount = 64
+
+// UnlistedGuard stands for the lock files that did not fit into a list. Its pair in Guards follows the others, and has
+// the last revision that had some.
+const UnlistedGuard InodeID = 0
 
 // Guards pairs up to MaxGuardCount lock files with a base each: every revision after that base was saved under an
 // exclusive lock on that file. In Stat.Guards, a revision that only appends needs none. The pairs are uvarints in a
@@ -17,6 +21,16 @@ type Guards string
 
 // All yields each lock file with its base.
 func (g Guards) All() iter.Seq2[InodeID, Revision] {
+	return func(yield func(InodeID, Revision) bool) {
+		for lockFile, base := range g.listPairs() {
+			if lockFile == UnlistedGuard || !yield(lockFile, base) {
+				return
+			}
+		}
+	}
+}
+
+func (g Guards) listPairs() iter.Seq2[InodeID, Revision] {
 	return func(yield func(InodeID, Revision) bool) {
 		for rest := []byte(g); len(rest) > 0; {
 			lockFile, fileBytes := binary.Uvarint(rest)
@@ -29,17 +43,31 @@ func (g Guards) All() iter.Seq2[InodeID, Revision] {
 	}
 }
 
-// Extend returns the guards of the revision that follows previous and was saved under lockFiles.
-func (g Guards) Extend(previous Revision, lockFiles []InodeID) Guards {
+// Extend returns the guards of revision, which follows previous and was saved under lockFiles.
+func (g Guards) Extend(previous, revision Revision, lockFiles []InodeID) Guards {
 	var extended []byte
-	for _, lockFile := range lockFiles[:min(len(lockFiles), MaxGuardCount)] {
+	overflowRevision, _ := g.findBase(UnlistedGuard)
+	for index, lockFile := range lockFiles {
+		if lockFile == UnlistedGuard || index >= MaxGuardCount {
+			overflowRevision = revision
+			continue
+		}
 		base, isFound := g.findBase(lockFile)
 		if !isFound {
 			base = previous
 		}
 		extended = binary.AppendUvarint(binary.AppendUvarint(extended, uint64(lockFile)), uint64(base))
 	}
+	if overflowRevision != 0 {
+		extended = binary.AppendUvarint(binary.AppendUvarint(extended, uint64(UnlistedGuard)), uint64(overflowRevision))
+	}
 	return Guards(extended)
+}
+
+// OmitsLocksAfter reports whether a revision after base was saved under more locks than g lists.
+func (g Guards) OmitsLocksAfter(base Revision) bool {
+	overflowRevision, _ := g.findBase(UnlistedGuard)
+	return overflowRevision > base
 }
 
 // Covers reports whether each revision after base was saved under an exclusive lock on lockFile.
@@ -49,7 +77,7 @@ func (g Guards) Covers(lockFile InodeID, base Revision) bool {
 }
 
 func (g Guards) findBase(lockFile InodeID) (_ Revision, isFound bool) {
-	for other, base := range g.All() {
+	for other, base := range g.listPairs() {
 		if other == lockFile {
 			return base, true
 		}

@@ -84,6 +84,19 @@ func (h *Handle) isGuardedBy(lockFile model.InodeID, newer *model.Stat) bool {
 	return !h.isRewriting && (!h.hasRead || !newer.HasUnguardedRewriteAfter(base, lockFile))
 }
 
+// MayBeGuardedBy reports whether advance, which has not moved h to newer, may be due: a save has had more locks than
+// newer lists. Both the old and the new revision can then be the wrong answer.
+func (h *Handle) MayBeGuardedBy(newer *model.Stat, advance Advance) bool {
+	base := h.base.Stat.Revision
+	if advance.Cause != ByOtherLock || !h.IsAttached() || h.isRewriting || newer.AppendBase <= base {
+		return false
+	}
+	if h.isWritable {
+		return !h.HasWrites() && newer.RewriteGuards.OmitsLocksAfter(base)
+	}
+	return newer.RewriteRevision <= base && newer.Guards.OmitsLocksAfter(base)
+}
+
 // canMergeWith reports whether the writes of h would merge with the saves up to newer, if their ranges are disjoint.
 func (h *Handle) canMergeWith(newer *model.Stat) bool {
 	base := h.base.Stat.Revision

@@ -88,7 +88,7 @@ func (g *gateway) addRevision(content []byte, made change) *model.Snapshot {
 	if made.isGuarded {
 		lockFiles = append(lockFiles, lockInode)
 	}
-	stat.Guards = previous.Stat.Guards.Extend(previous.Stat.Revision, lockFiles)
+	stat.Guards = previous.Stat.Guards.Extend(previous.Stat.Revision, stat.Revision, lockFiles)
 	g.revisions = append(g.revisions, next)
 	return g.getNewest()
 }

@@ -7,9 +7,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 )
 
-// maxInspectedHolderCount bounds the locks of one actor that a call inspects.
-const maxInspectedHolderCount = 64
-
 // actor is the state of a program that has opened a handle or holds a lock.
 type actor struct {
 	id ActorID
@@ -71,24 +68,10 @@ func warnHandles(unwarned set[*openHandle], locked *inode) {
 	}
 }
 
-// listHolders returns the locks of id on other files than except, newest first.
-func (s *Session) listHolders(id ActorID, except *inode) (holders []*holder) {
-	for held := range cmp.Or(s.actors[id], &actor{}).holders {
-		if len(holders) == maxInspectedHolderCount {
-			break
-		}
-		if held.inode != except {
-			holders = append(holders, held)
-		}
-	}
-	slices.SortFunc(holders, func(a, b *holder) int { return cmp.Compare(b.sequence, a.sequence) })
-	return holders
-}
-
 // listNewLockFiles returns the other files on which id holds a lock that has yet to advance h.
 func (h *openHandle) listNewLockFiles(id ActorID) (files []model.InodeID) {
-	for _, held := range h.session.listHolders(id, h.inode) {
-		if held.sequence > h.lockSequence && !held.isClosed {
+	for held := range cmp.Or(h.session.actors[id], &actor{}).holders {
+		if held.sequence > h.lockSequence && held.inode != h.inode && !held.isClosed {
 			files = append(files, held.inode.Ref.Inode)
 		}
 	}
@@ -160,12 +143,20 @@ func (s *Session) listGuardFiles(h *openHandle) (files []model.InodeID) {
 	for index, writer := range h.listAuthors() {
 		locked := s.listLockedFiles(s.listLineage(writer), h.inode)
 		locked = append(locked, s.listOrphanedLockFiles(writer, h.inode)...)
+		isIncomplete := slices.Contains(files, model.UnlistedGuard) || slices.Contains(locked, model.UnlistedGuard)
 		if index == 0 {
 			files = locked
+		} else {
+			files = slices.DeleteFunc(files, func(file model.InodeID) bool { return !slices.Contains(locked, file) })
 		}
-		files = slices.DeleteFunc(files, func(file model.InodeID) bool { return !slices.Contains(locked, file) })
+		if isIncomplete && !slices.Contains(files, model.UnlistedGuard) {
+			files = append(files, model.UnlistedGuard)
+		}
 	}
-	return files[:min(len(files), model.MaxGuardCount)]
+	if len(files) > model.MaxGuardCount {
+		return append(files[:model.MaxGuardCount], model.UnlistedGuard)
+	}
+	return files
 }
 
 // listOrphanedLockFiles returns the files other than except whose exclusive lock has outlasted the descriptor of its
@@ -187,14 +178,19 @@ func (s *Session) listOrphanedLockFiles(id ActorID, except *inode) (files []mode
 	return files
 }
 
-// listLockedFiles returns up to model.MaxGuardCount files other than except that actors have locked exclusively.
+// listLockedFiles returns the files other than except that actors have locked exclusively. model.UnlistedGuard stands
+// for those after the first model.MaxGuardCount.
 func (s *Session) listLockedFiles(actors []ActorID, except *inode) (files []model.InodeID) {
 	for _, id := range actors {
-		for _, held := range s.listHolders(id, except) {
-			if held.isExclusive() && !slices.Contains(files, held.inode.Ref.Inode) {
+		for held := range cmp.Or(s.actors[id], &actor{}).holders {
+			switch {
+			case held.inode == except || !held.isExclusive() || slices.Contains(files, held.inode.Ref.Inode):
+			case len(files) == model.MaxGuardCount:
+				return append(files, model.UnlistedGuard)
+			default:
 				files = append(files, held.inode.Ref.Inode)
 			}
 		}
 	}
-	return files[:min(len(files), model.MaxGuardCount)]
+	return files
 }

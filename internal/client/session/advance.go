@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const (
@@ -21,6 +22,10 @@ const (
 	// comparedBlockBytes is the memory for each side of a comparison.
 	comparedBlockBytes = 64 << 10
 )
+
+var errUnknownGuards = status.Errorf(status.DataLoss,
+	"the file was saved under locks on over %d files, so it is unknown whether this lock guards it: open it again",
+	model.MaxGuardCount)
 
 var byAppend = handle.Advance{Cause: handle.ByAppend}
 
@@ -51,6 +56,22 @@ func (f *File) HasNewLock(caller Caller) bool {
 	defer f.session.mutex.Unlock()
 	_, hasNewLock := f.handle.findNewLock(caller)
 	return hasNewLock
+}
+
+// FetchSizeAfterLock returns the size that the next use by caller would give f, or 0 if that would not advance it.
+func (f *File) FetchSizeAfterLock(caller Caller) uint64 {
+	s, h := f.session, f.handle
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	advance, isDue := h.findNewLock(caller)
+	if !isDue || h.isLocal() {
+		return 0
+	}
+	reply, _ := s.fetchFile(s.remote.NewCallContext(), h.inode, protocol.GetFileRequest{}) // That use reports an error.
+	if reply == nil || !h.CanAdvanceTo(&reply.Snapshot.Stat, advance) {
+		return 0
+	}
+	return reply.Snapshot.Stat.Size
 }
 
 // findNewLock returns the advance that a use of h by caller is due.
@@ -100,6 +121,9 @@ func (h *openHandle) use(ctx context.Context, caller Caller) error {
 	}
 	sequence := s.lockSequence
 	err = h.advanceToNewest(ctx, advance)
+	if err == nil && h.MayBeGuardedBy(&h.inode.newest, advance) {
+		err = errUnknownGuards
+	}
 	if err == nil {
 		h.finishLock(sequence)
 	}

@@ -103,7 +103,7 @@ func (c *call) checkSave(ctx context.Context, request *protocol.SaveRequest) err
 		return status.Errorf(status.InvalidArgument, "a provisional save has %d writes", len(request.Writes))
 	case request.Stage && (request.DraftID == 0 || request.Abandon || request.Withdraw || request.Unlock != nil):
 		return status.Errorf(status.InvalidArgument, "a staged save needs a draft id, and cannot end a draft or a lock")
-	case len(request.GuardFiles) > model.MaxGuardCount:
+	case len(request.GuardFiles) > model.MaxGuardCount+1:
 		return status.Errorf(status.InvalidArgument, "a save names %d guard files", len(request.GuardFiles))
 	case request.Writes.CountInlineBytes() > model.MaxInlineBytes:
 		return status.Errorf(status.TooLarge, "a save has more than %d inline bytes", model.MaxInlineBytes)

@@ -31,7 +31,9 @@ type description struct {
 	splitWrite     atomic.Pointer[splitWrite]
 	failedRead     atomic.Pointer[failedRead]
 	staleMapping   atomic.Pointer[staleMapping]
-	writers        writerWatches
+	// hasRefusedStores is set by checkStoresOfSeparateMappings.
+	hasRefusedStores atomic.Bool
+	writers          writerWatches
 }
 
 // shownHandle is the handle that defines the size and the pages of an open node. It is guarded by server.mutex.

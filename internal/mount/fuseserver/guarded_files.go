@@ -11,6 +11,9 @@ import (
 // A lock can guard other files than its own. The session advances those at their next use and saves them at the
 // unlock, but the kernel serves a mapped page without a request, and keeps the stores to it.
 
+// maxExtendedMappingCount bounds the requests that one lock adds for the writable mappings of its process.
+const maxExtendedMappingCount = 32
+
 // dropGuardedPages drops the pages of each writable node that a lock of thread can guard. Its stores then belong to the
 // next save, and its next access is a request.
 func (s *server) dropGuardedPages(thread caller.Thread) {
@@ -43,10 +46,34 @@ func (s *server) refreshGuardedFiles(locker session.Caller, locked *node) {
 			s.dropIdleReader(target)
 		default:
 			s.mutex.Unlock()
-			_ = file.Refresh(locker) // Its next use reports the error.
+			err := file.Refresh(locker)
 			s.mutex.Lock()
+			if err != nil { // Its next use must be a request, which reports the error.
+				s.dropPages(target)
+			}
 		}
 		s.announceContent(target, caller.Thread(locker.Task), (*node).lacksAdvance)
+	}
+	if mappers := s.mappers[locker.Actor]; !s.config.SharesOpens && len(mappers) <= maxExtendedMappingCount {
+		for _, mapped := range slices.Collect(maps.Keys(mappers)) {
+			if mapped.node.siblings != locked.siblings && mapped.isDirect {
+				s.extendMapping(mapped, locker)
+			}
+		}
+	}
+}
+
+// extendMapping gives the kernel the size that the first use of mapped by locker will have. A fault beyond the
+// kernel's size raises SIGBUS without a request. The handle stays, since the lock may not guard it, and a read beyond
+// its end lowers that size again. It requires s.mutex, and releases it meanwhile.
+func (s *server) extendMapping(mapped *description, locker session.Caller) {
+	s.mutex.Unlock()
+	size := mapped.file.FetchSizeAfterLock(locker)
+	s.mutex.Lock()
+	if target := mapped.node; target.isShowingFile(mapped.file) && size > target.kernel.size.lower {
+		target.kernel.size.includeSize(size)
+		s.markChanged(target)
+		s.notifyOpenNode(target, func() { s.device.RaiseSize(target.id, size) })
 	}
 }
 

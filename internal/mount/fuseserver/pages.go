@@ -84,6 +84,7 @@ func (s *server) writeBack(opened *description, data []byte, offset uint64) erro
 	s.mutex.Unlock()
 	opened.forgetEndedMappers()
 	defer opened.recordWriteBack(isRequested)
+	defer s.checkStoresOfSeparateMappings(opened, offset)
 	return opened.file.WriteBack(data, copies.exchangeBytes(data, offset, opened.file.PeekAt), offset)
 }
 

@@ -1,6 +1,8 @@
 package fuseserver
 
 import (
+	"cmp"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"duplexfs.dev/duplexfs/internal/client/session"
@@ -16,6 +18,9 @@ func (s *server) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	s.dropSiblingPages(opened.node)
 	defer s.announceAdvances(opened.node, thread)
 	opened.applyKills(syncer.Actor)
+	if opened.hasRefusedStores.Load() {
+		return s.convertError(cmp.Or(opened.file.PublishDraft(syncer), errSeparateMappings))
+	}
 	defer s.recordSyncer(opened, syncer)
 	return s.convertError(opened.recordFencing(header, opened.file.Sync(syncer)))
 }

@@ -37,6 +37,16 @@ func (s *server) checkSeparateMappings(edited *description, writer session.Calle
 	return nil
 }
 
+// checkStoresOfSeparateMappings is checkSeparateMappings for the stores that a write-back at offset has just applied.
+// They become a conflict copy, as do all later ones, and each msync fails.
+func (s *server) checkStoresOfSeparateMappings(edited *description, offset uint64) {
+	opener := session.Caller{Actor: edited.file.GetOpener()}
+	if edited.hasRefusedStores.Load() || s.checkSeparateMappings(edited, opener, offset) != nil {
+		edited.hasRefusedStores.Store(true)
+		edited.file.MarkUnfinished()
+	}
+}
+
 // findStaleMapping returns the mapping of writer that checkSeparateMappings describes, or nil. It also runs at the
 // open of edited, because the other process can end before the first edit.
 func (s *server) findStaleMapping(edited *description, writer session.ActorID) *staleMapping {

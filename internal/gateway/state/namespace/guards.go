@@ -24,10 +24,10 @@ func recordGuards(stat, previous *model.Stat, request *protocol.SaveRequest) {
 			lockFiles = append(lockFiles, lockFile)
 		}
 	}
-	stat.Guards = previous.Guards.Extend(previous.AppendBase, append(lockFiles, request.GuardFiles...))
+	stat.Guards = previous.Guards.Extend(previous.AppendBase, stat.Revision, append(lockFiles, request.GuardFiles...))
 	stat.RewriteRevision, stat.RewriteGuards = previous.RewriteRevision, previous.RewriteGuards
 	if request.IsRewrite {
 		stat.RewriteRevision = stat.Revision
-		stat.RewriteGuards = previous.RewriteGuards.Extend(previous.RewriteRevision, request.GuardFiles)
+		stat.RewriteGuards = previous.RewriteGuards.Extend(previous.RewriteRevision, stat.Revision, request.GuardFiles)
 	}
 }

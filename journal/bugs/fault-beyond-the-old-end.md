@@ -1,0 +1,13 @@
+# SIGBUS at the first use of a writable mapping under a lock on another file
+
+A writable handle advances at its first use under such a lock. The kernel answers a fault beyond its own size of the file with `SIGBUS` and no request, so that use never arrived.
+
+| Option | Result |
+|---|---|
+| Advance each writable mapping at the lock | Tears the reads of a thread that the lock does not concern. Not built |
+| Raise the kernel's size to the maximum, without a request | A read far beyond the end then leaves a wrong size. Not built |
+| **Raise it to the size of the newest revision, and leave the handle** | Chosen. The fault becomes a request, which advances the handle or lowers the size again |
+
+It costs a lock one request for each writable mapping of another file in its process, up to 32.
+
+**Impossible:** a mapping of which no page was ever used. `mmap` sends no request, so the mount could learn of it only by reading all mappings of each locker at each lock.
