@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 // extendedAttributeRace leaves descriptor with unsaved writes that have lost to another host's save.
@@ -75,16 +73,20 @@ require_equal(os.getxattr(remote + max(os.listdir(remote)), "user.digest"), b"sa
 print_attributes()`))
 }
 
-func TestKnownBugOpenFileLosesItsExtendedAttributesWithItsName(t *testing.T) {
-	devclustertest.ExpectViolation(t, "hosts/12", useSharedCluster(t).findViolation("medical", `
-write_file(local + "doc", b"base")
-os.setxattr(local + "doc", "user.class", b"medical")
-descriptor = os.open(local + "doc", os.O_RDONLY)
-os.unlink(remote + "doc")
-try:
-    print(os.getxattr(descriptor, "user.class").decode())
-except OSError as error:
-    print(error.strerror)`))
+func TestOpenFileKeepsItsExtendedAttributesWithoutItsName(t *testing.T) {
+	useSharedCluster(t).runPython(`
+for directory in local, remote:
+    for remove in os.unlink, lambda path: os.rename(directory + "other", path):
+        write_file(local + "other", b"other")
+        write_file(local + "doc", b"base", os.O_EXCL)
+        os.setxattr(remote + "doc", "user.class", b"medical")
+        descriptor = os.open(local + "doc", os.O_RDONLY)
+        os.setxattr(descriptor, "user.later", b"own")
+        remove(directory + "doc")
+        require_equal({name: os.getxattr(descriptor, name) for name in os.listxattr(descriptor)},
+                      {"user.class": b"medical", "user.later": b"own"})
+        if os.path.exists(local + "doc"):
+            os.unlink(local + "doc")`)
 }
 
 func TestDeferredExtendedAttributeOfAWinningSaveKeepsALaterChange(t *testing.T) {

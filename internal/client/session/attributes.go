@@ -18,8 +18,11 @@ const maxExtendedAttributeBytes = 64 << 10
 
 // GetExtendedAttributes returns the user.* attributes of an inode.
 func (s *Session) GetExtendedAttributes(ref model.FileRef) ([]model.ExtendedAttribute, error) {
-	request := &protocol.GetFileRequest{File: ref, ExtendedAttributes: true}
-	reply, err := s.remote.FetchFile(s.remote.NewCallContext(), request, false)
+	return s.fetchExtendedAttributes(s.remote.NewCallContext(), ref)
+}
+
+func (s *Session) fetchExtendedAttributes(ctx context.Context, ref model.FileRef) ([]model.ExtendedAttribute, error) {
+	reply, err := s.remote.FetchFile(ctx, &protocol.GetFileRequest{File: ref, ExtendedAttributes: true}, false)
 	if err != nil {
 		return nil, err
 	}
@@ -31,16 +34,22 @@ func (f *File) GetExtendedAttributes() ([]model.ExtendedAttribute, error) {
 	s, h := f.session, f.handle
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stored, err := h.fetchExtendedAttributes()
-	if h.HasExtendedChanges() {
-		err = ignoreGone(err)
-	}
+	stored, err := h.fetchExtendedAttributes(s.remote.NewCallContext())
 	return h.ApplyExtendedChanges(stored), err
 }
 
-func (h *openHandle) fetchExtendedAttributes() ([]model.ExtendedAttribute, error) {
-	s, target := h.session, h.getTarget()
-	return fetchUnlocked(s, func() ([]model.ExtendedAttribute, error) { return s.GetExtendedAttributes(target) })
+// fetchExtendedAttributes returns the last known ones if the file has no name.
+func (h *openHandle) fetchExtendedAttributes(ctx context.Context) ([]model.ExtendedAttribute, error) {
+	s, file, target := h.session, h.inode, h.getTarget()
+	fetch := func() ([]model.ExtendedAttribute, error) { return s.fetchExtendedAttributes(ctx, target) }
+	stored, err := fetchUnlocked(s, fetch)
+	if remote.IsGone(err) {
+		return file.extended, nil
+	}
+	if err == nil && target.Inode == file.Ref.Inode {
+		file.extended = stored
+	}
+	return stored, err
 }
 
 // SetAttributes changes the attributes of an inode, and returns them as LookupName does.
@@ -110,6 +119,10 @@ func (s *Session) setAttributes(
 			protocol.SetPermissions.Copy(&applied.Attributes, &reply.Snapshot.Stat.Attributes)
 		}
 		file.recordAttributes(&applied)
+		if err == nil && request.Extended != nil {
+			change := request.Extended.Defer(nil) // It copies the value, which the caller reuses.
+			file.extended, _ = change.Apply(file.extended)
+		}
 		if err != nil && request.Extended == nil { // An open file without a name has its attributes on this host only.
 			return file.addVisibleChanges(file.newest), nil
 		}
@@ -190,7 +203,7 @@ func (h *openHandle) setOwnAttributes(
 		return err
 	}
 	if h.HasWrites() && (h.HasExtendedChanges() && request.Extended != nil || h.willLose(newest, request)) {
-		return h.deferAttributes(request)
+		return h.deferAttributes(ctx, request)
 	}
 	if !h.HasWrites() {
 		request.SavedRevision = h.GetSavedRevision()
@@ -230,13 +243,13 @@ func (h *openHandle) willLose(newest *model.Stat, request *protocol.SetAttribute
 }
 
 // deferAttributes leaves request to the next save of h. It requires the turn.
-func (h *openHandle) deferAttributes(request *protocol.SetAttributesRequest) error {
+func (h *openHandle) deferAttributes(ctx context.Context, request *protocol.SetAttributesRequest) error {
 	if request.Extended == nil {
 		h.DeferAttributes(request)
 		return nil
 	}
-	stored, err := h.fetchExtendedAttributes()
-	if err != nil && !remote.IsGone(err) {
+	stored, err := h.fetchExtendedAttributes(ctx)
+	if err != nil {
 		return err
 	}
 	attributes, err := request.Extended.Apply(h.ApplyExtendedChanges(stored))

@@ -24,6 +24,8 @@ type inode struct {
 	// isUnlinked means that the file had no name then.
 	isUnlinked bool
 	removal    removal
+	// extended is what the host has last learned of the user.* attributes. A gateway keeps none without a name.
+	extended []model.ExtendedAttribute
 
 	// writers is the part of handles that is open for writing.
 	handles, writers []*openHandle

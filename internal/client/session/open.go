@@ -65,6 +65,9 @@ func (s *Session) openFile(ctx context.Context, caller Caller, ref model.FileRef
 		opened.close()
 		return nil, err
 	}
+	if base.Stat.HasExtendedAttributes {
+		_, _ = h.fetchExtendedAttributes(ctx) // Only their use after the loss of the name needs this.
+	}
 	return opened, nil
 }
 

@@ -19,7 +19,7 @@ func (s *server) getExtendedAttributes(header *fuse.InHeader) ([]model.ExtendedA
 	target := s.findAttributeTarget(header)
 	if target.file != nil && !target.isByName {
 		attributes, err := target.file.GetExtendedAttributes()
-		return attributes, s.convertQueryError(header, remote.IgnoreGone(err))
+		return attributes, s.convertQueryError(header, err)
 	}
 	ref, stat := target.ref, target.stat
 	if !stat.HasExtendedAttributes && stat.Kind == model.KindDirectory { // A call by descriptor has no lookup.
