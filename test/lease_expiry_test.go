@@ -130,6 +130,26 @@ func TestDescendantsOfExpiredLockHolderChangeNothing(t *testing.T) {
 	f.waitForTree(expected)
 }
 
+func TestReadThatOutlastsItsLockOnAnotherFileReturnsNoOldContent(t *testing.T) {
+	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.hosts[1].runScript("touch index; printf old > table")
+	reader, waitForExpiry := f.startProcess(0), f.watchLease()
+	table := reader.openFile("table", os.O_RDWR)
+	requireHandleContent(t, table, "old")
+	f.hosts[1].runScript("flock index dd of=table conv=notrunc status=none <<< new")
+	require.NoError(t, reader.openFile("index", os.O_RDWR).Lock(exclusiveFlock))
+	host, gateways := f.cluster.Hosts[0], f.cluster.Gateways
+	require.NoError(t, host.SetBlockedPeers(t.Context(), gateways, gateways))
+	var read errgroup.Group
+	read.Go(func() error {
+		_, err := table.ReadRange(0, 3)
+		return err
+	})
+	waitForExpiry()
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
+	require.ErrorIs(t, read.Wait(), syscall.EIO)
+}
+
 func TestProcessThatLostExclusiveNameChangesNothing(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{})
 	f.hosts[1].writeFile("journal", "base")

@@ -185,6 +185,9 @@ func (h *openHandle) advanceToNewest(ctx context.Context, advance handle.Advance
 	if err == nil && checksBucket {
 		err = s.awaitExport(ctx, h.inode.Ref)
 	}
+	if err == nil && h.State() == handle.Failed { // The lease has expired meanwhile, so h has kept its old revision.
+		return h.Failure()
+	}
 	return err
 }
 

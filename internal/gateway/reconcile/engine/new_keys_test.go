@@ -104,7 +104,7 @@ func TestRequestCountsOfImportsFromEvents(t *testing.T) {
 		"PUT a; DELETE a":                    {"HEAD": 1, "HISTORY": 1},
 		"PUT a; PUT a; stat a":               {"HEAD": 2, "HISTORY": 2},
 		"elect .; PUT a; wait .; PUT b":      {"HEAD": 1, "HISTORY": 1},
-		"PUT a; MULTIPART a; wait .; list .": {"HEAD": 1},
+		"PUT a; MULTIPART a; wait .; list .": {"HEAD": 4, "HISTORY": 1}, // The later event names an unread version.
 	} {
 		w := newWorld(settings{trustsEvents: true})
 		w.runSetup("list .")

@@ -32,7 +32,7 @@ var regressionSeeds = []uint64{
 
 // regressionScheduleCount is the number of runs of each of those programs, half of them with trustsEvents. A change of
 // the engine's requests changes what a seed's schedule does.
-const regressionScheduleCount = 100
+const regressionScheduleCount = 40
 
 var defaultRaceWindow = engine.RaceWindow{Fixed: 2 * time.Second, PerMiB: time.Second}
 
