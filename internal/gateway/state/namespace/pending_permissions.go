@@ -57,7 +57,7 @@ func (e *Entry) settlePendingPermissions(
 	txn *statemachine.Txn, retainedSize uint64, isOwnSave bool, isRequester func(*PendingPermissions) bool,
 ) {
 	pending, stored := e.PendingPermissions, &e.Stat.Attributes
-	if pending == nil || retainedSize > pending.Overwrite.RetainedSize && !(isOwnSave && isRequester(pending)) {
+	if pending == nil || retainedSize > pending.Overwrite.RetainedSize && (!isOwnSave || !isRequester(pending)) {
 		return
 	}
 	e.PendingPermissions = nil
