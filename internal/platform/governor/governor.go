@@ -45,8 +45,6 @@ type Governor struct {
 	cpuTime        time.Duration
 	liveHeap       []metrics.Sample
 	heapSampleTime time.Time
-	// collapsedBytes is the memory that the runtime had mapped when the heap was last moved to huge pages.
-	collapsedBytes uint64
 }
 
 // New takes over GOMAXPROCS and GOGC. It returns nil if the environment sets either.
@@ -69,7 +67,11 @@ func (g *Governor) NoteWork() {
 	if g == nil {
 		return
 	}
-	if g.requestCount++; g.requestCount%requestsPerSample != 0 || time.Since(g.sampleTime) < sampleInterval {
+	g.requestCount++
+	if g.requestCount == minCommitRequestCount {
+		go commitHeap() // ends after its system calls
+	}
+	if g.requestCount%requestsPerSample != 0 || time.Since(g.sampleTime) < sampleInterval {
 		return
 	}
 	usedCores := g.measureUsedCores()
@@ -77,7 +79,6 @@ func (g *Governor) NoteWork() {
 	if usedCores > quietCores || g.sampleTime.Sub(g.heapSampleTime) > quietHeapSampleInterval {
 		g.heapSampleTime = g.sampleTime
 		g.setGCPercent(chooseGCPercent(g.readLiveBytes(), g.processorCount > 1))
-		g.followHeapGrowth()
 	}
 }
 
