@@ -239,3 +239,24 @@ func TestLateClaimOfAnotherGatewayCostsTheHostNothing(t *testing.T) {
 	require.NoError(t, file.Close(ctx))
 	f.requireContent("report", "PREVIOUS")
 }
+
+// Linux answers NFS4ERR_SEQ_MISORDERED by discarding its opens and locks.
+func TestMoveBetweenExchangeIDAndCreateSessionRestartsTheTakeover(t *testing.T) {
+	f := newFixture(t)
+	ctx, owner := t.Context(), nfsv4.ClientOwner4{CoOwnerid: []byte(f.name)}
+	exchangeID := func(conn *nfsclient.Conn) nfsv4.ExchangeId4resok {
+		arguments := nfsv4.ExchangeId4args{EiaClientowner: owner, EiaStateProtect: &nfsv4.StateProtect4A_SP4_NONE{}}
+		results, err := conn.Send(ctx, &nfsv4.NfsArgop4_OP_EXCHANGE_ID{OpexchangeId: arguments})
+		require.NoError(t, err)
+		return results[0].(*nfsv4.NfsResop4_OP_EXCHANGE_ID).OpexchangeId.(*nfsv4.ExchangeId4res_NFS4_OK).EirResok4
+	}
+	identity := exchangeID(f.moveClient(nil, owner, 0).Conn)
+	conn, err := nfsclient.Dial(ctx, f.cluster.Info.NFSAddresses[1])
+	require.NoError(t, err)
+	defer conn.Close()
+	exchangeID(conn)
+	_, err = conn.Send(ctx, &nfsv4.NfsArgop4_OP_CREATE_SESSION{OpcreateSession: nfsv4.CreateSession4args{
+		CsaClientid: identity.EirClientid, CsaSequence: identity.EirSequenceid,
+	}})
+	requireStatus(t, nfsv4.NFS4ERR_STALE_CLIENTID, err)
+}

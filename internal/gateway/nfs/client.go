@@ -186,6 +186,7 @@ func (c *compound) registerClient(arguments *nfsv4.ExchangeId4args) (found *clie
 		redirectTimes:     newBoundedMap[model.FileRef, time.Duration](maxRedirectCount),
 		longNames:         newBoundedMap[fileHandle, string](maxLongNameCount),
 	}
+	found.creationSequence = uint32(makeRandomID())
 	s.clients[found.id] = found
 	return found, false, nil
 }

@@ -127,7 +127,7 @@ func (c *client) hasConflictingOpen(added *namespace.Reservation) bool {
 
 // checkAllGateways is the rest of step 2.
 func (s *Server) checkAllGateways(ctx context.Context, added *namespace.Reservation) error {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	topology := s.Router.Topology()
 	var calls errgroup.Group

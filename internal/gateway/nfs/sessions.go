@@ -60,7 +60,8 @@ func (c *compound) createSession(arguments *nfsv4.CreateSession4args) error {
 	switch fore := &arguments.CsaForeChanAttrs; {
 	case arguments.CsaSequence == owner.creationSequence && owner.lastCreation != nil:
 		return c.appendResults(owner.lastCreation)
-	case owner.core != nil && (c.conn.hasUnknownSession.Load() || !owner.hasLease()):
+	case owner.isForeignCreation(arguments.CsaSequence),
+		owner.core != nil && (c.conn.hasUnknownSession.Load() || !owner.hasLease()):
 		// The host has been at another gateway meanwhile.
 		c.conn.hasUnknownSession.Store(true)
 		c.server.mutex.Lock()

@@ -34,3 +34,10 @@ func (c *compound) refuseSupersededSession(start int) nfsv4.Nfsstat4 {
 }
 
 func (c *client) isSuperseded() bool { return c.remote != nil && c.remote.IsSuperseded() }
+
+// isForeignCreation reports whether another gateway has given the host sequence for its CREATE_SESSION. Each starts
+// from a random number. NFS4ERR_SEQ_MISORDERED would make Linux discard its state. It requires c.creationMutex.
+func (c *client) isForeignCreation(sequence uint32) bool {
+	const maxDistance = 16
+	return sequence-c.creationSequence+maxDistance > 2*maxDistance
+}

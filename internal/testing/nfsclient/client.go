@@ -4,9 +4,11 @@ package nfsclient
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 	"github.com/buildbarn/go-xdr/pkg/protocols/rpcv2"
@@ -16,6 +18,11 @@ import (
 
 // SlotCount is the number of requests that a Client can have in progress.
 const SlotCount = 64
+
+const (
+	maxAttemptCount = 10
+	retryDelay      = 100 * time.Millisecond
+)
 
 // Conn sends requests as one user. A copy with another user shares the connection.
 type Conn struct {
@@ -59,9 +66,16 @@ type StatusError nfsv4.Nfsstat4
 
 func (e StatusError) Error() string { return nfsv4.Nfsstat4_name[nfsv4.Nfsstat4(e)] }
 
-// Send sends operations as they are, and returns their results, also with a StatusError.
+// Send sends operations as they are, and returns their results, also with a StatusError. Like a kernel, it repeats a
+// request whose first operation the server has delayed.
 func (c *Conn) Send(ctx context.Context, operations ...nfsv4.NfsArgop4) ([]nfsv4.NfsResop4, error) {
-	return c.SendEncoded(ctx, &nfsv4.Compound4args{Minorversion: 1, Argarray: operations})
+	for attemptCount := 1; ; attemptCount++ {
+		results, err := c.SendEncoded(ctx, &nfsv4.Compound4args{Minorversion: 1, Argarray: operations})
+		if !errors.Is(err, StatusError(nfsv4.NFS4ERR_DELAY)) || len(results) > 1 || attemptCount == maxAttemptCount {
+			return results, err
+		}
+		time.Sleep(retryDelay)
+	}
 }
 
 // SendEncoded is Send for arguments that need not be valid.

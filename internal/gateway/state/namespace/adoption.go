@@ -156,6 +156,10 @@ func NewAdoptedError(epoch model.LeaseEpoch) error {
 	return &status.Error{Code: status.Fenced, Message: message, Detail: protocol.DetailAdopted}
 }
 
+func isAdoptedError(err error) bool {
+	return err != nil && status.Is(err, status.Fenced) && status.GetDetail(err) == protocol.DetailAdopted
+}
+
 func listInventory(view *statemachine.View, query *InventoryQuery) (*protocol.Inventory, error) {
 	request, inventory := &query.Request, &protocol.Inventory{}
 	epoch := request.Lease.Epoch

@@ -58,6 +58,9 @@ func applyOnce[M Mutation](apply func(*statemachine.Txn, M) (*Result, error)) fu
 			return nil, leaseErr
 		}
 		if stored := getResult(txn, id); stored != nil && stored.Sequence >= id.Sequence {
+			if stored.Sequence > id.Sequence && isAdoptedError(leaseErr) {
+				return nil, leaseErr // The adopter has reused the slot, and its host will ask there.
+			}
 			if stored.Sequence > id.Sequence {
 				return nil, newSupersededError(id)
 			}
