@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"time"
@@ -35,7 +36,11 @@ func compareSides(ctx context.Context, call systemCall, options admin.CheckOptio
 	if err != nil {
 		return err
 	}
-	if err := call.printReport(report, report.Print); err != nil || report.DifferenceCount == 0 {
+	err = call.printReport(report, report.Print)
+	if err == nil && len(report.PageProblems) > 0 {
+		return errors.New("evicted state is lost: put those objects back, or run duplexfs recover")
+	}
+	if err != nil || report.DifferenceCount == 0 {
 		return err
 	}
 	return fmt.Errorf("keys that differ between the file side and the bucket: %d", report.DifferenceCount)

@@ -24,6 +24,9 @@ const minLeaseDuration = 2 * time.Second
 // maxLeaseDuration keeps the deadlines that are multiples of a lease far from an overflow.
 const maxLeaseDuration = 30 * 24 * time.Hour
 
+// defaultStateLimit holds about 28 million files.
+const defaultStateLimit = 16 << 30
+
 // Config describes one gateway. AddFlags documents the fields.
 type Config struct {
 	Node              shard.Config
@@ -49,6 +52,8 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 	flags.StringVar(&c.AuditLog, "audit-log", "", "`file` that receives a JSON line for each save, rename, delete, conflict, fenced write and broken lock")
 	config.BytesVar(flags, &c.ContentCacheBytes, "content-cache-size", 256<<20, "memory for cached object content")
 	config.BytesVar(flags, &c.DiskCacheBytes, "disk-cache-size", 8<<30, "space on the disk of --data-dir for cached object content; it shrinks when free space is low, and 0 disables it")
+	config.BytesVar(flags, &c.Node.StateLimit, "state-limit", defaultStateLimit,
+		"size of one copy of the cluster's state, above which unused rows are evicted to the bucket; 0 disables that")
 	flags.DurationVar(&c.LeaseDuration, "lease", 10*time.Second, "time without renewal after which a host is fenced and loses its locks")
 }
 

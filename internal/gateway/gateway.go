@@ -54,6 +54,7 @@ func Run(ctx context.Context, config *Config) error {
 	defer client.Close()
 
 	config.Node.Scope = config.Bucket.Bucket + "/" + client.GetPrefix()
+	config.Node.PageStore = bucket.StatePages{Client: client}
 	config.Node.Registry = statemachine.NewRegistry()
 	chunkref.Register(config.Node.Registry)
 	state.Register(config.Node.Registry)

@@ -48,15 +48,21 @@ func (n *Node) ListLeaders() []*Leader {
 }
 
 // ReadLocal runs read on this node's replica of shard, which can be behind. It fails if there is none.
+// It fetches no page: if it fails for that reason, read has run without some rows.
 func (n *Node) ReadLocal(shard statemachine.ShardID, read func(*statemachine.View)) error {
 	if !n.isOpen() {
 		return status.Errorf(status.Unavailable, "node %d is starting", n.ID())
 	}
-	return n.runtime.ReadLocal(shard, func(reader kv.Reader) { read(n.newView(reader, shard)) })
+	var faults []statemachine.Fault
+	err := n.runtime.ReadLocal(shard, func(reader kv.Reader) { faults = n.newView(reader, shard).RunRead(read) })
+	if len(faults) > 0 {
+		return &statemachine.FaultError{Faults: faults}
+	}
+	return err
 }
 
 func (n *Node) newView(reader kv.Reader, shard statemachine.ShardID) *statemachine.View {
-	return &statemachine.View{Reader: reader, Shard: shard, ShardCount: n.ShardCount()}
+	return n.config.Registry.NewView(reader, shard, n.ShardCount(), n.getPageSource(), nil)
 }
 
 // Call implements statemachine.Caller.

@@ -53,6 +53,10 @@ type Config struct {
 	OverlayBytes int64
 	// IsShortOfCPU is that of replication.Config.
 	IsShortOfCPU func() bool
+	// PageStore is needed if Registry has paged tables. StateLimit, unless it is 0, then bounds the resident bytes of
+	// all data shards together.
+	PageStore  PageStore
+	StateLimit int64
 	// Scope is the membership.Topology.Scope that this node is configured for.
 	Scope string
 	// Registry holds the state machines. NewNode adds its own operations, so each node needs its

@@ -9,10 +9,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
-	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -37,6 +37,11 @@ type Leader struct {
 	barrier commitBarrier
 
 	readLeases *readLeaseTable
+
+	// usage is nil on a node without a PageStore.
+	usage           *statemachine.Usage
+	eviction        evictionState
+	backgroundLoads *semaphore.Weighted
 	// isServing is final once started is closed.
 	isServing atomic.Bool
 	started   chan struct{}
@@ -53,6 +58,10 @@ func startLeader(node *Node, shard statemachine.ShardID, term uint64) *Leader {
 	leader.ctx, leader.cancel = context.WithCancel(context.Background())
 	leader.mailbox = newMailbox(leader)
 	leader.readLeases = newReadLeaseTable(clock.Now() + statemachine.MaxReadLease)
+	leader.eviction.initialize()
+	if node.pages != nil {
+		leader.usage, leader.backgroundLoads = &statemachine.Usage{}, semaphore.NewWeighted(maxBackgroundLoads)
+	}
 	workers := node.leaderWorkers
 	if shard == statemachine.SystemShard {
 		workers = []func(context.Context, *Leader){node.runController}
@@ -133,31 +142,25 @@ func (l *Leader) runQuery(ctx context.Context, handler *statemachine.Handler, re
 func (l *Leader) runCommand(
 	ctx context.Context, id statemachine.OperationID, request wire.Message, isUrgent bool,
 ) (wire.Message, error) {
-	result, err := l.submitCommand(id, request, isUrgent).Wait(ctx)
+	result, err := l.applyCommand(ctx, id, request, isUrgent)
 	if err == nil {
 		err = l.AwaitReadLeases(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return result.(*applyResult).response, result.(*applyResult).err
+	return result.response, result.err
 }
 
 // Read runs read on state that includes every command that completed before the call. Unlike a query, it
-// can miss a previewed command.
+// can miss a previewed command. If it needs evicted rows, read runs several times, and only the last run is valid.
 func (l *Leader) Read(ctx context.Context, read func(*statemachine.View)) error {
 	var scope statemachine.Scope
-	if err := l.readState(ctx, func(view *statemachine.View) {
-		read(view)
-		scope = view.Scope
-	}); err != nil {
+	err := l.readState(ctx, read, func(view *statemachine.View) { scope = view.Scope })
+	if err != nil {
 		return err
 	}
 	return l.readLeases.awaitScope(ctx, scope)
-}
-
-func (l *Leader) readState(ctx context.Context, read func(*statemachine.View)) error {
-	return l.node.runtime.Read(ctx, l.Shard, l.Term, func(reader kv.Reader) { read(l.node.newView(reader, l.Shard)) })
 }
 
 // ReadLocal runs read on state that includes every published event, without checking leadership.
@@ -174,6 +177,7 @@ func (l *Leader) Subscribe(receive func(event any)) {
 }
 
 func (l *Leader) publishEffects(txn *statemachine.Txn, isUrgent bool) {
+	l.eviction.recordCommand(txn.GetSizeChange())
 	for _, signal := range txn.Signals {
 		l.signals.raise(signal)
 	}

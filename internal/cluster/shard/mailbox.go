@@ -72,7 +72,8 @@ func (m *mailbox) run(ctx context.Context) {
 		}
 	}
 	if hasSkipped {
-		m.leader.submitCommand(statemachine.RetrySkipped.ID, &wire.Empty{}, false)
+		// After a failure the messages stay stored for the next leader.
+		go func() { _, _ = m.leader.applyCommand(ctx, statemachine.RetrySkipped.ID, &wire.Empty{}, false) }()
 	}
 	m.mutex.Lock()
 	for _, position := range positions {
@@ -106,12 +107,12 @@ func (m *mailbox) requestDrain() {
 // command, wait for the next flush.
 func (m *mailbox) drainDirtySets(ctx context.Context) {
 	for hasIDs := m.needsDrain.Swap(false); hasIDs; {
-		result, err := m.leader.submitCommand(statemachine.DrainDirtySets.ID, &wire.Empty{}, false).Wait(ctx)
+		result, err := m.leader.applyCommand(ctx, statemachine.DrainDirtySets.ID, &wire.Empty{}, false)
 		if err != nil {
 			m.requestDrain()
 			return
 		}
-		hasIDs = slices.Contains(result.(*applyResult).txn.Events, any(statemachine.DirtySetChanged{}))
+		hasIDs = slices.Contains(result.txn.Events, any(statemachine.DirtySetChanged{}))
 	}
 }
 

@@ -41,6 +41,9 @@ type Node struct {
 	router      *membership.Router
 	debugMux    *http.ServeMux
 
+	// pages is nil without a Config.PageStore.
+	pages *pageCache
+
 	leaderWorkers []func(context.Context, *Leader)
 	drainChecks   []func() int
 	healthChecks  []func(context.Context, bool) error
@@ -80,6 +83,10 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, credentials: credentials, opened: make(chan struct{})}
+	if config.PageStore != nil {
+		n.pages = newPageCache(config.PageStore, config.CacheBytes/4)
+		n.OnLeader(n.runEviction)
+	}
 	n.server = &rpc.Server{
 		TLS:         credentials.ServerConfig(),
 		Mux:         rpc.NewMux(),

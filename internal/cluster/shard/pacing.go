@@ -18,7 +18,8 @@ const (
 
 func isForegroundOperation(id statemachine.OperationID) bool {
 	switch id {
-	case statemachine.TrimOutboxes.ID, statemachine.DeliverBatch.ID, statemachine.DrainDirtySets.ID:
+	case statemachine.TrimOutboxes.ID, statemachine.DeliverBatch.ID, statemachine.DrainDirtySets.ID,
+		statemachine.ReservePages.ID, statemachine.EvictRows.ID, statemachine.LoadRows.ID, statemachine.ForgetPages.ID:
 		return false
 	}
 	return id < firstPacedOperation || id > lastPacedOperation

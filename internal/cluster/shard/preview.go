@@ -99,13 +99,13 @@ func (l *Leader) PreviewCommand(
 	if stored.Done == nil || stored.Term != l.Term {
 		return lease, false
 	}
-	// The next leader waits for statemachine.MaxReadLease, from no earlier than the start of readState.
+	// The next leader waits for statemachine.MaxReadLease, from no earlier than the start of the read.
 	canLease := leaseExpiry <= clock.Now()+statemachine.MaxReadLease && l.canGrantLease()
-	_ = l.readState(ctx, func(view *statemachine.View) {
+	_ = l.node.runtime.Read(ctx, l.Shard, l.Term, func(resident kv.Reader) {
 		defer func() { _ = recover() }() // The applier reports a defective command.
-		overlay, last := kv.NewOverlay(view.Reader), &applyResult{}
+		overlay, last := kv.NewOverlay(resident), &applyResult{}
 		var changed []statemachine.Scope
-		isReached := stored.ReplayUnapplied(view.Reader, func(position replication.Position, command []byte) {
+		isReached := stored.ReplayUnapplied(resident, func(position replication.Position, command []byte) {
 			last = (*stateMachine)(l.node).runEncodedCommand(overlay, position, command)
 			changed = append(changed, last.txn.ChangedScopes...)
 		})
@@ -113,7 +113,10 @@ func (l *Leader) PreviewCommand(
 			return
 		}
 		after := l.node.newView(overlay, l.Shard)
-		inspect(after, last.response)
+		faults := after.RunRead(func(view *statemachine.View) { inspect(view, last.response) })
+		if len(faults) > 0 {
+			return
+		}
 		if mayReveal = l.readLeases.addPreviewed(previewedCommand{last.txn.ChangedScopes, stored.Done}); mayReveal && canLease {
 			lease = l.readLeases.grantPreviewLease(after.Scope, leaseExpiry, changed)
 		}
@@ -127,10 +130,12 @@ func (l *Leader) readAfterPreviews(ctx context.Context, read func(*statemachine.
 	if len(previewed) == 0 {
 		return l.Read(ctx, read)
 	}
+	var scope statemachine.Scope
 	err := l.Read(ctx, func(view *statemachine.View) {
 		read(view)
-		previewed = slices.DeleteFunc(previewed, func(command previewedCommand) bool { return !command.hasScope(view.Scope) })
+		scope = view.Scope
 	})
+	previewed = slices.DeleteFunc(previewed, func(command previewedCommand) bool { return !command.hasScope(scope) })
 	if err != nil || len(previewed) == 0 {
 		return err
 	}

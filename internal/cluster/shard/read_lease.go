@@ -228,8 +228,8 @@ func (l *Leader) ReadWithLease(
 	if !l.canGrantLease() {
 		return lease, nil
 	}
-	err = l.readState(ctx, func(view *statemachine.View) {
-		if read(view); view.Scope != 0 {
+	err = l.readState(ctx, read, func(view *statemachine.View) {
+		if view.Scope != 0 {
 			lease = l.readLeases.grantLease(view.Scope, id, clock.Now(), duration)
 		}
 	})

@@ -73,6 +73,10 @@ func (m *stateMachine) runEncodedCommand(state kv.Txn, position replication.Posi
 		Uptime:         int64(binary.BigEndian.Uint64(command[13:])),
 		ClusterVersion: int(command[0]),
 	})}
+	leader := m.leaders[position.Group].Load()
+	if leader != nil {
+		result.txn.SetUsage(leader.usage)
+	}
 	result.response, result.err = result.txn.Apply(id, command[commandHeaderBytes:])
 	return result
 }

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"duplexfs.dev/duplexfs/internal/platform/kv"
@@ -141,11 +142,18 @@ func (r *Registry) readOutbox(view *View, after *OutboxPosition) (*Delivery, err
 func applyDelivery(txn *Txn, delivery *Delivery) (*OutboxPosition, error) {
 	key := kv.MakeKey(tableReceived, uint64(delivery.Source))
 	received := kv.GetUint64(txn, key)
-	for _, envelope := range delivery.Envelopes {
+	for index, envelope := range delivery.Envelopes {
 		if envelope.Sequence != received+1 {
 			continue
 		}
-		if _, err := txn.Apply(envelope.ID, envelope.Payload); err != nil {
+		_, err := txn.Apply(envelope.ID, envelope.Payload)
+		fault, isFault := errors.AsType[*FaultError](err)
+		if isFault { // The repetition of the delivery continues here.
+			fault.addLaterFaults(txn, delivery.Envelopes[index+1:])
+			kv.SetUint64(txn, key, received)
+			return nil, fault
+		}
+		if err != nil {
 			// A retry would fail in the same way, and block every later message of the source.
 			txn.Defects = append(txn.Defects, fmt.Errorf("skipped message %d from shard %d: %w", envelope.Sequence, delivery.Source, err))
 			kv.SetRecord(txn, kv.MakeKey(tableSkipped, uint64(delivery.Source), envelope.Sequence), &envelope)
@@ -154,6 +162,20 @@ func applyDelivery(txn *Txn, delivery *Delivery) (*OutboxPosition, error) {
 	}
 	kv.SetUint64(txn, key, received)
 	return &OutboxPosition{txn.Shard, received}, nil
+}
+
+// addLaterFaults runs envelopes without effect, so that one load serves many messages.
+func (e *FaultError) addLaterFaults(txn *Txn, envelopes []Envelope) {
+	savepoint, defectCount := txn.GetSavepoint(), len(txn.Defects)
+	for index := 0; index < min(len(envelopes), maxFaultCount) && len(e.Faults) < maxFaultCount; index++ {
+		_, err := txn.Apply(envelopes[index].ID, envelopes[index].Payload)
+		later, isFault := errors.AsType[*FaultError](err)
+		if isFault {
+			e.Faults = append(e.Faults, later.Faults...)
+		}
+	}
+	txn.RevertTo(savepoint)
+	txn.Defects = txn.Defects[:defectCount]
 }
 
 func applyDeliveries(txn *Txn, batch *Deliveries) (*OutboxPositions, error) {

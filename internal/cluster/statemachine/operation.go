@@ -100,6 +100,8 @@ func (h *Handler) CheckCommand(request wire.Message, shardCount int) error {
 type Registry struct {
 	handlers map[OperationID]*Handler
 	drainers map[DirtySet]func(*Txn, []uint64)
+	// pinRules is indexed by table. It has nil for one that is not paged.
+	pinRules [256]PinRule
 }
 
 // NewRegistry returns a registry that holds the mailbox operations.

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/platform/kv"
@@ -23,8 +24,14 @@ type Simulator struct {
 	Events        []any
 	ChangedScopes []Scope
 
+	// Pages is the store of evicted rows, by PageObject.ID. FaultCount counts the attempts that needed one.
+	Pages      map[uint64]*PageContent
+	FaultCount int
+
 	registry *Registry
 	index    uint64
+	// lastPageID is that of the last PageObject.
+	lastPageID uint64
 }
 
 // Link is a pair of shards with undelivered messages.
@@ -33,6 +40,7 @@ type Link struct{ Source, Target ShardID }
 // NewSimulator returns a simulator with shardCount empty data shards and the system shard.
 func NewSimulator(registry *Registry, shardCount int) *Simulator {
 	simulator := &Simulator{registry: registry, ClusterVersion: version.Cluster, Term: 1, Time: 1}
+	simulator.Pages = map[uint64]*PageContent{}
 	for range shardCount + 1 {
 		simulator.States = append(simulator.States, kv.NewMemory())
 	}
@@ -43,6 +51,7 @@ func NewSimulator(registry *Registry, shardCount int) *Simulator {
 func (s *Simulator) Clone() *Simulator {
 	clone := *s
 	clone.Events, clone.ChangedScopes = slices.Clone(s.Events), slices.Clip(s.ChangedScopes)
+	clone.Pages = maps.Clone(s.Pages)
 	clone.States = make([]*kv.Memory, len(s.States))
 	for index, state := range s.States {
 		clone.States[index] = state.Clone()
@@ -60,14 +69,14 @@ func (s *Simulator) Call(_ context.Context, shard ShardID, id OperationID, reque
 		return nil, err
 	}
 	if handler.Read != nil {
-		return handler.Read(&View{Reader: s.States[shard], Shard: shard, ShardCount: s.ShardCount()}, request)
+		var response wire.Message
+		s.Read(shard, func(view *View) { response, err = handler.Read(view, request) })
+		return response, err
 	}
 	if err := handler.CheckCommand(request, s.ShardCount()); err != nil {
 		return nil, err
 	}
-	var response wire.Message
-	s.Update(shard, func(txn *Txn) { response, err = txn.Apply(id, wire.Encode(request)) })
-	return response, err
+	return s.runCommand(shard, id, request)
 }
 
 // Update runs apply as one log entry of shard. Unlike a replica, it panics on a defect.
@@ -98,7 +107,7 @@ func (s *Simulator) DeliverNext(link Link) {
 	sequence := kv.GetUint64(source, kv.MakeKey(tableTrimmed, uint64(link.Target))) + 1
 	envelope := kv.GetRecord[Envelope](source, kv.MakeKey(tableOutbox, uint64(link.Target), sequence))
 	delivery := &Delivery{Source: link.Source, Envelopes: []Envelope{*envelope}}
-	s.Update(link.Target, func(txn *Txn) { _, _ = applyDelivery(txn, delivery) })
+	_, _ = s.runCommand(link.Target, Deliver.ID, delivery)
 	s.Update(link.Source, func(txn *Txn) { _, _ = trimOutbox(txn, &OutboxPosition{link.Target, sequence}) })
 }
 

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -36,6 +37,9 @@ func retrySkipped(txn *Txn, _ *wire.Empty) (*wire.Empty, error) {
 		if err == nil {
 			txn.Delete(key)
 			continue
+		}
+		if errors.Is(err, errFault) {
+			return nil, err
 		}
 		source := binary.BigEndian.Uint64(key[1:])
 		defect := fmt.Errorf("message %d from shard %d failed again: %w", envelope.Sequence, source, err)

@@ -84,10 +84,12 @@ func ClearShard(txn *Txn, start []byte, lastSequence uint64, keptTables ...byte)
 	if suspension == nil {
 		return nil, status.Errorf(status.Stale, "shard %d is not suspended", txn.Shard)
 	}
+	// The page index is among the first rows, so the evicted rows go with it.
+	resident := txn.paged.writer
 	var keys [][]byte
 	for isAtKeptTable := true; isAtKeptTable; {
 		isAtKeptTable = false
-		txn.Scan(start, nil, func(key, _ []byte) bool {
+		resident.Scan(start, nil, func(key, _ []byte) bool {
 			if len(keys) == clearBatchLength {
 				next = slices.Clone(key)
 			} else if isAtKeptTable = slices.Contains(keptTables, key[0]); isAtKeptTable {
@@ -99,7 +101,7 @@ func ClearShard(txn *Txn, start []byte, lastSequence uint64, keptTables ...byte)
 		})
 	}
 	for _, key := range keys {
-		txn.Delete(key)
+		resident.Delete(key)
 	}
 	suspension.IsClearing = true
 	kv.SetRecord(txn, []byte{tableSuspension}, suspension)

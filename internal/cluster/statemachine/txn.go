@@ -9,18 +9,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// Scope names a part of a shard's state on which a client can hold a read lease. It is not 0.
-type Scope uint64
-
-// View is the state that a query reads.
-type View struct {
-	kv.Reader
-	Shard      ShardID
-	ShardCount int
-	// Scope is set by a query whose answer reveals nothing else, so that other read leases do not delay it.
-	Scope Scope
-}
-
 // LogPosition describes the log entry that is being applied. It is equal on every replica.
 type LogPosition struct {
 	Shard      ShardID
@@ -65,6 +53,7 @@ type Txn struct {
 	registry *Registry
 	reverter kv.Reverter
 	local    []localMessage
+	paged    pagedTxn
 }
 
 type localMessage struct {
@@ -72,15 +61,26 @@ type localMessage struct {
 	request wire.Message
 }
 
-// NewTxn returns the Txn for one log entry.
+// NewTxn returns the Txn for one log entry. state has the resident rows.
 func (r *Registry) NewTxn(state kv.Txn, position LogPosition) *Txn {
 	reverter, canRevert := state.(kv.Reverter)
 	if !canRevert {
 		undo := &kv.UndoTxn{Txn: state}
 		state, reverter = undo, undo
 	}
-	return &Txn{Txn: state, LogPosition: position, registry: r, reverter: reverter}
+	txn := &Txn{Txn: state, LogPosition: position, registry: r, reverter: reverter}
+	txn.paged = pagedTxn{pagedReader: pagedReader{resident: state, registry: r}, writer: state}
+	if r.HasPagedTables() {
+		txn.Txn = &txn.paged
+	}
+	return txn
 }
+
+// SetUsage makes t record its use of rows, which only a leader needs.
+func (t *Txn) SetUsage(usage *Usage) { t.paged.usage = usage }
+
+// GetSizeChange returns the growth of the resident rows of paged tables, in bytes. It is 0 without a Usage.
+func (t *Txn) GetSizeChange() int64 { return t.paged.sizeChange }
 
 // View returns the state for code that queries share.
 func (t *Txn) View() *View { return &View{Reader: t.Txn, Shard: t.Shard, ShardCount: t.ShardCount} }
@@ -103,30 +103,41 @@ func (t *Txn) RecordChange(scope Scope) {
 }
 
 // Savepoint identifies the effects of a Txn so far.
-type Savepoint struct{ writes, signalCount, eventCount, localCount int }
+type Savepoint struct {
+	writes, signalCount, eventCount, earlyEventCount, localCount int
+	sizeChange                                                   int64
+}
 
 // GetSavepoint returns the argument with which RevertTo undoes all later effects.
 func (t *Txn) GetSavepoint() Savepoint {
-	return Savepoint{t.reverter.GetSavepoint(), len(t.Signals), len(t.Events), len(t.local)}
+	return Savepoint{
+		t.reverter.GetSavepoint(), len(t.Signals), len(t.Events), len(t.EarlyEvents), len(t.local), t.paged.sizeChange,
+	}
 }
 
 // RevertTo undoes the writes, messages, signals and events after savepoint, which the running handler has taken.
 func (t *Txn) RevertTo(savepoint Savepoint) {
 	t.reverter.RevertTo(savepoint.writes)
 	t.Signals, t.Events = t.Signals[:savepoint.signalCount], t.Events[:savepoint.eventCount]
+	t.EarlyEvents, t.paged.sizeChange = t.EarlyEvents[:savepoint.earlyEventCount], savepoint.sizeChange
 	t.local = t.local[:min(savepoint.localCount, len(t.local))]
 }
 
 // Apply runs one encoded command, and then every message that it sent to its own shard.
 //
 // A command that panics has no effect and fails with status.Internal. Every replica would otherwise stop at that
-// entry, at each start.
+// entry, at each start. One that needs evicted rows has no effect and fails with a *FaultError.
 func (t *Txn) Apply(id OperationID, payload []byte) (response wire.Message, err error) {
 	savepoint := t.GetSavepoint()
 	defer func() {
-		if cause := recover(); cause != nil {
+		cause, faults := recover(), t.paged.faults
+		if cause != nil || len(faults) > 0 {
 			t.RevertTo(savepoint)
-			t.local = nil
+			t.local, t.paged.faults = nil, nil
+		}
+		if len(faults) > 0 { // The missing rows also explain a panic.
+			response, err = nil, &FaultError{faults}
+		} else if cause != nil {
 			response, err = nil, status.Errorf(status.Internal, "operation %d was rolled back after a panic: %v", id, cause)
 			t.Defects = append(t.Defects, fmt.Errorf("%w\n%s", err, debug.Stack()))
 		}
@@ -139,7 +150,7 @@ func (t *Txn) Apply(id OperationID, payload []byte) (response wire.Message, err 
 		return nil, status.Errorf(status.InvalidArgument, "operation %s is not a command", handler.Name)
 	}
 	response, err = handler.Apply(t, request)
-	for len(t.local) > 0 {
+	for len(t.local) > 0 && len(t.paged.faults) == 0 {
 		message := t.local[0]
 		t.local = t.local[1:]
 		if _, err := t.registry.handlers[message.id].Apply(t, message.request); err != nil {

@@ -150,6 +150,7 @@ func (s *Status) addFailingReads(
 // addAdvice adds the actions that a healthy cluster can need too.
 func (s *Status) addAdvice(replies []membership.Reply[nodeStatus]) {
 	s.addUnpublishedAdvice()
+	s.addEvictionAdvice()
 	for _, reply := range replies {
 		report := &reply.Response.Sync
 		s.addAction(report.CanaryRemovalFailure != "", "Delete markers accumulate below .duplexfs/canary/. Permit "+

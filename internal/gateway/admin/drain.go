@@ -128,6 +128,7 @@ func (s *Server) serveStuckWork(ctx context.Context, _ *rpc.Conn, request *stuck
 	}
 	work := &stuckWork{}
 	return work, leader.Read(ctx, func(view *statemachine.View) {
+		*work = stuckWork{}
 		for _, stuck := range keys {
 			record := keytable.InspectRecord(view, stuck.Key)
 			if record.Mark != nil {

@@ -46,6 +46,10 @@ type CheckReport struct {
 	InFlightCount   int          `json:"in_flight"`
 	DifferenceCount int          `json:"difference_count"`
 	Differences     []PathStatus `json:"differences"`
+	// PageCount counts the pages of evicted state, which only a check of the root reads. With PageProblems, no file
+	// is compared.
+	PageCount    int      `json:"evicted_pages"`
+	PageProblems []string `json:"page_problems,omitempty"`
 }
 
 type checker struct {
@@ -72,6 +76,12 @@ func (c *Client) Check(ctx context.Context, options CheckOptions) (*CheckReport,
 		return nil, err
 	}
 	run := &checker{Client: c, options: options, report: CheckReport{Differences: []PathStatus{}}, suspects: map[string]PathStatus{}}
+	if root.IsDirectory && root.Key == "" {
+		err = c.checkPages(ctx, &run.report)
+	}
+	if err != nil || len(run.report.PageProblems) > 0 {
+		return &run.report, err
+	}
 	if root.IsDirectory {
 		group, groupContext := errgroup.WithContext(ctx)
 		group.SetLimit(directoryConcurrency)

@@ -29,6 +29,8 @@ type nodeStatus struct {
 	RetainedCopies namespace.RetentionTotals
 	// UnpublishedFiles has those of the gateway's NFS hosts.
 	UnpublishedFiles []UnpublishedFile
+	// State is the sum over the led shards.
+	State StateStatus
 }
 
 // UnpublishedFile has writes of an NFS host, which has neither closed nor unlocked it since.

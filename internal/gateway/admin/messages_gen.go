@@ -599,8 +599,8 @@ func (z inspectRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Sync.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sync")
@@ -630,6 +630,11 @@ func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.UnpublishedFiles[za0001].Path)
 		o = msgp.AppendString(o, z.UnpublishedFiles[za0001].Host)
 		o = msgp.AppendFloat64(o, z.UnpublishedFiles[za0001].Seconds)
+	}
+	o, err = z.State.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
 	}
 	return
 }
@@ -778,6 +783,14 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.State.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -796,6 +809,7 @@ func (z *nodeStatus) Msgsize() (s int) {
 	for za0001 := range z.UnpublishedFiles {
 		s += 1 + msgp.StringPrefixSize + len(z.UnpublishedFiles[za0001].Path) + msgp.StringPrefixSize + len(z.UnpublishedFiles[za0001].Host) + msgp.Float64Size
 	}
+	s += z.State.Msgsize()
 	return
 }
 

@@ -104,7 +104,7 @@ func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 	if err != nil {
 		return err
 	}
-	if len(plan.Survivors) == 0 && c.GetStatus(ctx).unrecoveredCount == 0 {
+	if len(plan.Survivors) == 0 && !c.GetStatus(ctx).needsRecovery() {
 		return errors.New("no shard has lost its majority: see duplexfs status, and duplexfs node remove for a gateway that is gone")
 	}
 	run := &recovery{Client: c, skippedKeys: options.SkippedKeys, completeUntil: map[statemachine.ShardID]int64{}}

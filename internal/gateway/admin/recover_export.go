@@ -49,6 +49,7 @@ type entryExporter struct {
 func (s *Server) newExporters(ctx context.Context, caller shard.RecoveryCaller, orders []exportOrder) ([]entryExporter, error) {
 	var exporters []entryExporter
 	err := readUncleared(ctx, caller.Leader, func(view *statemachine.View) {
+		exporters = nil
 		for index, order := range orders {
 			if entry := namespace.LoadEntry(view, order.Location); entry != nil {
 				directory := namespace.LoadParent(view, entry)

@@ -83,6 +83,7 @@ func (s *Server) Register() {
 	rpc.Handle(mux, uploadWaitMethod, allowedRoles, s.serveUploadWait)
 	rpc.Handle(mux, recoveryMethod, allowedRoles, s.serveRecovery)
 	s.registerRetainedCopies()
+	s.registerPageCheck()
 	namespace.RegisterRecovery(s.Node.Config().Registry)
 }
 

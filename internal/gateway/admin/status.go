@@ -51,6 +51,7 @@ type Status struct {
 
 	ChunkBytes     uint64                    `json:"chunk_bytes"`
 	RetainedCopies namespace.RetentionTotals `json:"retained_copies"`
+	State          StateStatus               `json:"state"`
 
 	hasTransitions                   bool
 	suspendedCount, unrecoveredCount int
@@ -103,6 +104,7 @@ func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty
 	report.OwnershipState = uint8(s.Bucket.GetOwnership().State)
 	// Transitions are read before the backlogs into which they turn.
 	for _, leader := range s.Node.ListLeaders() {
+		report.State.addShards(describeState(leader))
 		if leader.IsSuspended() {
 			report.SuspendedCount++
 		}
@@ -163,6 +165,7 @@ func (c *Client) GetStatus(ctx context.Context) *Status {
 	result.AddProblem(result.isFeedLate(), "the change feed is stalled or %.0f s behind", result.FeedLagSeconds)
 	result.AddProblem(result.exportOverdue > maxHealthyLag, "exports are %.0f s behind", result.exportOverdue.Seconds())
 	result.AddProblem(result.StuckCount > 0, "stuck keys: %d", result.StuckCount)
+	result.AddProblem(result.State.LostPage != "", "%s", result.State.LostPage)
 	result.assessCluster(c.router.Topology(), replies)
 	return result
 }
@@ -171,6 +174,7 @@ func (s *Status) addReport(report *nodeStatus) {
 	total := report.Sync.SumShards()
 	s.HostCount += report.HostCount
 	s.RetainedCopies.AddTotals(&report.RetainedCopies)
+	s.State.addShards(&report.State)
 	s.suspendedCount += report.SuspendedCount
 	s.unrecoveredCount += report.UnrecoveredCount
 	s.HasFeed = s.HasFeed || report.Sync.HasFeed

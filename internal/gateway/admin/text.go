@@ -66,6 +66,7 @@ func (s *Status) Print(output io.Writer) {
 	fmt.Fprintf(output, "Export:\tlag %s, backlog %s\n", s.FormatFigure("%.1f s", s.ExportLagSeconds), s.FormatFigure("%d", s.ExportBacklog))
 	fmt.Fprintf(output, "Moves:\tbacklog %s\n", s.FormatFigure("%d", s.MoveBacklog))
 	fmt.Fprintf(output, "Retained copies:\t%s\n", s.FormatFigure("%s", formatRetention(&s.RetainedCopies)))
+	fmt.Fprintf(output, "State:\t%s\nNot evictable:\t%s\n", s.FormatState(), s.State.formatPinned())
 	fmt.Fprintf(output, "Chunks:\t%s on all gateways\n", humanize.IBytes(s.ChunkBytes))
 	fmt.Fprintln(output, "\nGATEWAY\tADDRESS\tSTATE\tHEALTH\tLEADERS\tVERSION")
 	for _, node := range s.Nodes {
@@ -128,6 +129,15 @@ func (b *BrokenLocks) Print(output io.Writer) {
 
 // Print writes r as text.
 func (r *CheckReport) Print(output io.Writer) {
+	for _, problem := range r.PageProblems {
+		fmt.Fprintln(output, problem)
+	}
+	if len(r.PageProblems) > 0 {
+		return
+	}
+	if r.PageCount > 0 {
+		fmt.Fprintf(output, "Pages of evicted state: %d, all intact.\n", r.PageCount)
+	}
 	if len(r.Differences) > 0 {
 		fmt.Fprintln(output, "KEY\tSTATE\tFILE VERSION\tBUCKET VERSION")
 	}

@@ -111,7 +111,7 @@ func isScanned(directory *namespace.Directory) bool {
 // countScannedDirectories stops at the number that the full rate covers in pacedScanPeriod.
 func (t *term) countScannedDirectories(ctx context.Context) (count int, err error) {
 	limit := t.service.config.ScanRate * int(pacedScanPeriod.Seconds()) / minScanPageCost
-	for page := (namespace.DirectoryPage{Limit: scanPageLength}); count < limit; {
+	for page := (namespace.DirectoryPage{Limit: scanPageLength, SkipsEvicted: true}); count < limit; {
 		records, err := namespace.ListDirectories.Call(ctx, t.leader, t.leader.Shard, &page)
 		if err != nil || len(records.Directories) == 0 {
 			return count, err
@@ -133,7 +133,8 @@ func (t *term) finishScanPass(ctx context.Context, page *namespace.DirectoryPage
 	}
 	t.scanPacer.beginPass(directoryCount)
 	repair := t.newPacedScan()
-	for page.Limit = scanPageLength; ; {
+	page.Limit, page.SkipsEvicted = scanPageLength, true // The checks of used names heal an evicted directory.
+	for {
 		records, err := namespace.ListDirectories.Call(ctx, t.leader, t.leader.Shard, page)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package verify
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,12 +20,15 @@ var (
 	// The workloads are too slow to exceed the default rate for long.
 	variantGatewayArgs = [][]string{nil, noEagerImports, nil, noEagerImports, noEagerImports}
 	noEagerImports     = []string{"--eager-import-rate=0"}
+	// Each row is then evicted once it has been unused for about a second.
+	variantStateArgs = [13][]string{1: tinyStateLimit, 4: tinyStateLimit, 6: tinyStateLimit, 11: tinyStateLimit}
+	tinyStateLimit   = []string{"--state-limit=1KiB"}
 	// A gateway forgets a rename and an unused chunk within 5 minutes.
 	variantIdleTimes = [11]time.Duration{5 * time.Minute}
 )
 
-// applyVariant sets the gateway count, the eager import rate, the mount timeout and the idle time from the seed,
-// unless they are set. It returns the equivalent flags.
+// applyVariant sets the gateway count, the eager import rate, the state limit, the mount timeout and the idle time
+// from the seed, unless they are set. It returns the equivalent flags.
 func (c *Config) applyVariant() string {
 	if !c.HasVariants || c.Existing != nil {
 		return ""
@@ -37,7 +41,8 @@ func (c *Config) applyVariant() string {
 		c.Cluster.MountArgs = selectBySeed(c.Seed, variantMountArgs)
 	}
 	if len(c.Cluster.GatewayArgs) == 0 && c.Cluster.Binary == "" { // Another version can lack the flag.
-		c.Cluster.GatewayArgs = selectBySeed(c.Seed, variantGatewayArgs)
+		c.Cluster.GatewayArgs = slices.Concat(
+			selectBySeed(c.Seed, variantGatewayArgs), selectBySeed(c.Seed, variantStateArgs[:]))
 	}
 	flags := fmt.Sprintf("--gateways=%d --idle-time=%s", c.Cluster.Gateways, c.IdleTime)
 	flags = strings.Join(append([]string{flags}, c.Cluster.GatewayArgs...), " --gateway-arg=")

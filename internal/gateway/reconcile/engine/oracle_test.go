@@ -81,7 +81,7 @@ func (o *oracle) newToken(etag string) string {
 func (o *oracle) getETag(token string) string { return o.etags[token] }
 
 func (o *oracle) getRecord(key string) *keytable.Record {
-	return keytable.InspectRecord(o.world.simulator.States[keytable.GetShard(key, shardCount)], key)
+	return keytable.InspectRecord(o.world.simulator.NewView(keytable.GetShard(key, shardCount)), key)
 }
 
 // recordShadowedWrite records an upload that ranks below above. It must survive if the gateway wrote that.
@@ -178,7 +178,7 @@ func (o *oracle) recordTargetWithoutFile(location model.Location) {
 	if location.Name = name; !isAlias {
 		location.Name += keymap.EncodeAlias("")
 	}
-	if entry := namespace.LoadEntry(o.world.simulator.States[location.Directory.Home()], location); entry.IsVisible() {
+	if entry := namespace.LoadEntry(o.world.simulator.NewView(location.Directory.Home()), location); entry.IsVisible() {
 		o.copyableTokens[o.world.bucket.readToken(entry.Extents)] = true
 	}
 }
@@ -192,7 +192,7 @@ func (o *oracle) checkUnseenObject(duplicate model.FileRef) {
 
 func (o *oracle) listFileTokens(shard statemachine.ShardID, includesBusy bool) map[model.InodeID]string {
 	tokens := map[model.InodeID]string{}
-	kv.ScanPrefix(o.world.simulator.States[shard], []byte{entryTable}, func(_, value []byte) bool {
+	kv.ScanPrefix(o.world.simulator.NewView(shard), []byte{entryTable}, func(_, value []byte) bool {
 		if entry := kv.DecodeRecord[namespace.Entry](value); entry.State == namespace.EntryLive || includesBusy && entry.State == namespace.EntryBusy {
 			tokens[entry.Stat.Inode] = o.world.bucket.readToken(entry.Extents)
 			if entry.Stat.ExtraLinkCount > 0 { // The token can outlive its replacement at one of the names.
@@ -207,7 +207,7 @@ func (o *oracle) listFileTokens(shard statemachine.ShardID, includesBusy bool) m
 // omitLockedLosers removes from previous the two tokens of a locked rename that has lost to an object, if its copy is not
 // among the existing inodes. Both tokens have changed their inodes, but one is in the copy and the other keeps the name.
 func (o *oracle) omitLockedLosers(shard statemachine.ShardID, existing, previous map[model.InodeID]string) {
-	state := o.world.simulator.States[shard]
+	state := o.world.simulator.NewView(shard)
 	kv.ScanPrefix(state, []byte{entryTable}, func(_, value []byte) bool {
 		entry := kv.DecodeRecord[namespace.Entry](value)
 		if entry.Displaced == nil || entry.Displaced.Revision+1 != entry.Stat.Revision {

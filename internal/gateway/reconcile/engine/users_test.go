@@ -214,7 +214,7 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 
 // findImportBefore returns the index of the import at location if that preceded uptime, and otherwise 0.
 func (m mount) findImportBefore(location model.Location, uptime int64) uint64 {
-	if entry := namespace.LoadEntry(m.simulator.States[location.Directory.Home()], location); entry != nil && entry.Imported != nil && entry.Imported.Uptime < uptime {
+	if entry := namespace.LoadEntry(m.simulator.NewView(location.Directory.Home()), location); entry != nil && entry.Imported != nil && entry.Imported.Uptime < uptime {
 		return entry.Imported.Index
 	}
 	return 0

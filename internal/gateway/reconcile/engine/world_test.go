@@ -84,6 +84,9 @@ type world struct {
 	pointers       pointerSet
 	needsScan      bool
 
+	// evictor is nil unless rows are evicted between the steps.
+	evictor *evictor
+
 	isTracing bool
 	trace     []string
 	violation error
@@ -543,6 +546,7 @@ func (w *world) runUntilIdle(program ...operation) {
 		}
 		w.simulator.Time++
 		w.simulator.Uptime = w.simulator.Time + int64(startUptime)
+		w.evictor.runStep(w)
 		actorCount := len(w.actors)
 		if fault := w.chooser.chooseFault(2*shardCount+1, true); fault > 0 {
 			shard := statemachine.ShardID((fault + 1) / 2)

@@ -100,9 +100,9 @@ func applyCorrection(txn *statemachine.Txn, correction *namespace.Correction) {
 	namespace.PutDirectory(txn, directory)
 	var entries []*namespace.Entry
 	visitCount := 0
-	namespace.ScanEntries(txn, directory.ID, "", func(location model.Location, value []byte) bool {
+	namespace.ScanChangedEntries(txn, directory.ID, correction.WriteTime, func(at model.Location, value []byte) bool {
 		if stat := namespace.DecodeEntryHeader(value).Stat; stat.PermissionSource == model.PermissionsInherited && stat.ChangeTime >= correction.WriteTime {
-			entries = append(entries, namespace.DecodeEntry(location, value))
+			entries = append(entries, namespace.DecodeEntry(at, value))
 		}
 		visitCount++
 		return visitCount < maxCorrectionVisits || txn.ClusterVersion >= 3

@@ -227,6 +227,8 @@ type Metadata struct {
 type DirectoryPage struct {
 	After model.InodeID
 	Limit int
+	// SkipsEvicted omits the directories whose records are evicted.
+	SkipsEvicted bool
 }
 
 // DirectoryRecords is the response of ListDirectories.

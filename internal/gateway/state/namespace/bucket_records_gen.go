@@ -164,14 +164,15 @@ func (z *DirectoryMove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectoryPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.After.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "After")
 		return
 	}
 	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendBool(o, z.SkipsEvicted)
 	return
 }
 
@@ -200,6 +201,14 @@ func (z *DirectoryPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SkipsEvicted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkipsEvicted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -214,7 +223,7 @@ func (z *DirectoryPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirectoryPage) Msgsize() (s int) {
-	s = 1 + z.After.Msgsize() + msgp.IntSize
+	s = 1 + z.After.Msgsize() + msgp.IntSize + msgp.BoolSize
 	return
 }
 

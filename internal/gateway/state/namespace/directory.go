@@ -112,6 +112,9 @@ func (d *Directory) GetRef() model.FileRef { return model.FileRef{Location: d.Lo
 
 // ScanDirectoryTable visits one page of a table that is keyed by directory id.
 func ScanDirectoryTable(reader kv.Reader, table byte, page *DirectoryPage, visit func(model.InodeID, []byte)) {
+	if page.SkipsEvicted {
+		reader = statemachine.GetResidentRows(reader)
+	}
 	rowCount := 0
 	reader.Scan(kv.MakeKey(table, uint64(page.After)+1), []byte{table + 1}, func(key, value []byte) bool {
 		visit(model.InodeID(binary.BigEndian.Uint64(key[1:])), value)

@@ -200,4 +200,5 @@ func Register(registry *statemachine.Registry) {
 	registerRetainedCopies(registry)
 	registerDrafts(registry)
 	registerAdoption(registry)
+	registerPagedTables(registry)
 }

@@ -55,7 +55,10 @@ func ScanFiles(reader kv.Reader, start []byte, selected []model.InodeID) *Remain
 			return
 		}
 		if directory == nil || directory.ID != entry.location.Directory {
-			directory = LoadParent(reader, entry)
+			directory, _ = LoadDirectory(reader, entry.location.Directory)
+		}
+		if directory == nil { // It was in a lost page, so the entry has not changed since its own eviction.
+			return
 		}
 		remainder.LastChangeTime = max(remainder.LastChangeTime, entry.Stat.ChangeTime)
 		if annotation := entry.MakeAnnotation(""); annotation.hasContent() {
