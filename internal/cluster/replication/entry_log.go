@@ -22,6 +22,8 @@ const (
 type entrySlot struct {
 	term     uint64
 	location wal.Location
+	// sequence is that of the log batch, or 0 for an entry that was durable at the start.
+	sequence uint64
 	// Invariant: cached is set until the entry is durable.
 	cached *raftpb.Entry
 }
@@ -72,8 +74,9 @@ func (l *entryLog) appendEntry(entry *raftpb.Entry) {
 	binary.LittleEndian.PutUint64(header[4:], entry.GetIndex())
 	binary.LittleEndian.PutUint64(header[12:], entry.GetTerm())
 	header[20] = byte(entry.GetType())
-	location := l.replica.runtime.storage.log.Append(header[:], entry.GetData())
-	l.setSlot(entry.GetIndex(), entrySlot{entry.GetTerm(), location, entry})
+	log := l.replica.runtime.storage.log
+	location := log.Append(header[:], entry.GetData())
+	l.setSlot(entry.GetIndex(), entrySlot{entry.GetTerm(), location, log.GetOpenSequence(), entry})
 }
 
 func (rt *Runtime) appendReset(group GroupID) {

@@ -50,6 +50,18 @@ func (rt *Runtime) runWhenDurable(callback func()) {
 	rt.writer.openResponses = append(rt.writer.openResponses, deferredResponses{callback: callback})
 }
 
+// runWhenBatchIsDurable is runWhenDurable for the writes up to the batch with sequence, so it waits for no later sync.
+func (rt *Runtime) runWhenBatchIsDurable(sequence uint64, callback func()) {
+	switch writer, openSequence := &rt.writer, rt.storage.log.GetOpenSequence(); {
+	case sequence == openSequence:
+		rt.runWhenDurable(callback)
+	case sequence == openSequence-1 && writer.isWriting:
+		writer.writingResponses = append(writer.writingResponses, deferredResponses{callback: callback})
+	default:
+		callback()
+	}
+}
+
 // flushLog starts the next write. It reports whether it instead delivered responses that needed none.
 func (rt *Runtime) flushLog() (delivered bool) {
 	writer, log := &rt.writer, rt.storage.log

@@ -86,7 +86,7 @@ func (r *replica) matchWatch(watch *entryWatch, entry *raftpb.Entry) bool {
 			remote.sendDeferred()
 		}
 	}
-	r.runtime.runWhenDurable(func() { watch.stored <- stored })
+	r.runtime.runWhenBatchIsDurable(r.log.getSlot(stored.Index).sequence, func() { watch.stored <- stored })
 	return true
 }
 
