@@ -17,7 +17,8 @@ func (s *EntrySummaries) addEntry(entry *namespace.Entry) {
 
 func getSummary(view *statemachine.View, location *model.Location) (*EntrySummaries, error) {
 	summaries := &EntrySummaries{}
-	if entry := namespace.LoadEntry(view, *location); entry.IsVisible() {
+	entry := &namespace.Entry{}
+	if entry.Load(view, *location) && entry.IsVisible() {
 		summaries.addEntry(entry)
 		summaries.Entries[0].OtherNames = namespace.ListLinkNames(view, entry)
 	}

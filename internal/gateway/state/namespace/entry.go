@@ -30,12 +30,35 @@ func parseLocationKey(key []byte) model.Location {
 // LoadEntry returns the entry at location in any state, or nil.
 func LoadEntry(reader kv.Reader, location model.Location) *Entry {
 	entry := getEntryRecord(reader, location)
-	if entry != nil && entry.HasSeparateExtents {
-		entry.Extents = *kv.DecodeRecord[model.Extents](reader.Get(makeLocationKey(tableExtents, location)))
-		entry.lacksExtents = false
-		entry.referToOwnObject()
+	if entry != nil {
+		entry.loadExtents(reader)
 	}
 	return entry
+}
+
+// Load is LoadEntry into the zero Entry e, which a caller that does not store it can keep on its stack. It reports
+// whether there is an entry.
+func (e *Entry) Load(reader kv.Reader, location model.Location) bool {
+	exists := e.loadRecord(reader, location)
+	e.loadExtents(reader)
+	return exists
+}
+
+// loadRecord is Load without separate extents.
+func (e *Entry) loadRecord(reader kv.Reader, location model.Location) bool {
+	value := reader.Get(MakeEntryKey(location))
+	if value != nil {
+		e.decode(location, value)
+	}
+	return value != nil
+}
+
+func (e *Entry) loadExtents(reader kv.Reader) {
+	if e.HasSeparateExtents {
+		e.Extents = *kv.DecodeRecord[model.Extents](reader.Get(makeLocationKey(tableExtents, e.location)))
+		e.lacksExtents = false
+		e.referToOwnObject()
+	}
 }
 
 // getEntryRecord is LoadEntry without separate extents.
@@ -47,16 +70,25 @@ func getEntryRecord(reader kv.Reader, location model.Location) *Entry {
 	return DecodeEntry(location, value)
 }
 
-// DecodeEntry decodes a value from ScanEntries, without separate extents.
+// DecodeEntry decodes a value from ScanEntries, without separate extents. It is short enough to be inlined, so the
+// result can stay on its caller's stack.
 func DecodeEntry(location model.Location, value []byte) *Entry {
-	entry := kv.DecodeRecord[Entry](value)
-	entry.location, entry.lacksExtents = location, entry.HasSeparateExtents
-	if entry.Sync.SourceIsFirstExtent {
-		entry.Sync.Source, entry.Sync.SourceIsFirstExtent = entry.Extents[0].Object, false
-	}
-	entry.referToOwnObject()
-	entry.entryIndexes, entry.stored = entry.listIndexes(), entry.getVisibleState()
+	entry := &Entry{}
+	entry.decode(location, value)
 	return entry
+}
+
+func (e *Entry) decode(location model.Location, value []byte) {
+	_, err := e.UnmarshalMsg(value)
+	if err != nil { // Storage verifies checksums, so this is a bug.
+		panic("stored entry: " + err.Error())
+	}
+	e.location, e.lacksExtents = location, e.HasSeparateExtents
+	if e.Sync.SourceIsFirstExtent {
+		e.Sync.Source, e.Sync.SourceIsFirstExtent = e.Extents[0].Object, false
+	}
+	e.referToOwnObject()
+	e.entryIndexes, e.stored = e.listIndexes(), e.getVisibleState()
 }
 
 // ScanEntries visits the encoded entries of directory whose names sort after the name after.

@@ -49,8 +49,9 @@ func listFormerInodes(reader kv.Reader, entry *Entry) (inodes []model.InodeID) {
 
 // findFormerConflict returns a lock of loadFormerLocks that conflicts with request, or nil.
 func findFormerConflict(reader kv.Reader, request *protocol.LockRequest) *model.Lock {
-	if entry := getEntryRecord(reader, request.File.Location); entry != nil && entry.Stat.Inode == request.File.Inode {
-		for _, lockSet := range loadFormerLocks(reader, entry) {
+	var entry Entry
+	if entry.loadRecord(reader, request.File.Location) && entry.Stat.Inode == request.File.Inode {
+		for _, lockSet := range loadFormerLocks(reader, &entry) {
 			if conflict := lockSet.FindConflict(request.Lock); conflict != nil {
 				return conflict
 			}

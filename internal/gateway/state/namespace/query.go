@@ -21,27 +21,23 @@ func newContentResult(entry *Entry) *Result {
 	return result
 }
 
-// findReadableEntry answers the common read with one lookup. It also admits the directories on the
+// loadReadable answers the common read with one lookup, into the zero Entry e. It also admits the directories on the
 // path to origin.Prefix, which the prefix check would refuse.
-func findReadableEntry(reader kv.Reader, query *FileQuery) *Entry {
-	origin, location, read := &query.Origin, query.File.Location, LoadEntry
-	if query.IsStat {
-		read = getEntryRecord
+func (e *Entry) loadReadable(reader kv.Reader, query *FileQuery) bool {
+	origin, location := &query.Origin, query.File.Location
+	if !e.loadRecord(reader, location) || e.State != EntryLive || e.IsUnverified() {
+		return false
 	}
-	entry := read(reader, location)
-	if entry == nil || entry.State != EntryLive || entry.IsUnverified() {
-		return nil
+	if !query.IsStat {
+		e.loadExtents(reader)
 	}
-	if origin.Prefix == "" || entry.Stat.Inode == model.RootDirectory ||
-		entry.IsDirectory() && strings.HasPrefix(origin.Prefix, LoadParent(reader, entry).GetKey(location.Name, model.KindDirectory)) {
-		return entry
-	}
-	return nil
+	return origin.Prefix == "" || e.Stat.Inode == model.RootDirectory || e.IsDirectory() &&
+		strings.HasPrefix(origin.Prefix, LoadParent(reader, e).GetKey(location.Name, model.KindDirectory))
 }
 
 func lookupName(view *statemachine.View, query *FileQuery) (*Result, error) {
-	entry := findReadableEntry(view, query)
-	if entry == nil {
+	entry := &Entry{}
+	if !entry.loadReadable(view, query) {
 		var err error
 		_, entry, err = findExistingName(view, &query.Origin, query.File.Location)
 		if errors.Is(err, errUnverified) { // It gets PermissionsUnknown below, which no host may see.
@@ -61,8 +57,9 @@ func lookupName(view *statemachine.View, query *FileQuery) (*Result, error) {
 }
 
 func getFile(view *statemachine.View, query *FileQuery) (*Result, error) {
-	if entry := findReadableEntry(view, query); entry != nil && entry.Stat.Inode == query.File.Inode {
-		return newContentResult(entry), nil
+	var entry Entry
+	if entry.loadReadable(view, query) && entry.Stat.Inode == query.File.Inode {
+		return newContentResult(&entry), nil
 	}
 	file, err := resolveFile(view, &query.Origin, query.File)
 	if redirect := file.getRedirect(); err != nil || redirect != nil {
