@@ -1,24 +1,25 @@
 package state
 
+import "slices"
+
 // An update of a follower usually only repeats write sets, and reads nothing. Its writes then need no index of their
 // own, and go from a list to the active overlay.
 
 // warmedWriteCount writes fit into a processor's cache.
 const warmedWriteCount = 32
 
-// copiedWrite is a write of another replica. Its key aliases the write set.
+// copiedWrite is a write of another replica. Its key and a small value alias the write set.
 type copiedWrite struct {
-	key, value []byte
-	hash       uint64
-	below      presence
+	pendingWrite
+	hash uint32
 }
 
 func (t *transaction) addCopiedWrite(key, value []byte, below presence) {
-	hash := t.hashKey(key)
-	if len(t.staged.writes) > 0 {
-		t.stageWrite(hash, key, value, below).write.isCopied = true
+	write := copiedWrite{pendingWrite{key: key, value: value, below: below, isCopied: true}, uint32(t.hashKey(key))}
+	if len(t.staged.firstWrites) > 0 {
+		t.staged.set(write.hash, write.pendingWrite)
 	} else {
-		t.copied = append(t.copied, copiedWrite{key, t.ownValue(value), hash, below})
+		t.copied = append(t.copied, write)
 	}
 }
 
@@ -28,19 +29,18 @@ func (t *transaction) stageCopiedWrites() {
 		return
 	}
 	for _, write := range t.copied {
-		t.staged.set(write.hash, write.key, write.value, write.below).write.isCopied = true
+		t.staged.set(write.hash, write.pendingWrite)
 	}
 	t.resetCopiedWrites()
 }
 
 func (t *transaction) publishCopiedWrites() {
-	for index := range t.copied {
-		if index%warmedWriteCount == 0 {
-			t.warmSlots(t.copied[index:min(index+warmedWriteCount, len(t.copied))])
-		}
-		write := &t.copied[index]
-		if write.value != nil || write.below != presenceAbsent {
-			t.active.set(write.hash, write.key, write.value, write.below).write.isCopied = true
+	for writes := range slices.Chunk(t.copied, warmedWriteCount) {
+		t.warmSlots(writes)
+		for index := range writes {
+			if !writes[index].isVoid() {
+				t.active.replace(writes[index].hash, writes[index].pendingWrite)
+			}
 		}
 	}
 }
@@ -48,14 +48,14 @@ func (t *transaction) publishCopiedWrites() {
 // warmSlots loads the memory that the active overlay has for writes. The loads are independent of each other, so their
 // cache misses overlap.
 func (t *transaction) warmSlots(writes []copiedWrite) {
-	slots, mask := t.active.slots, uint64(len(t.active.slots)-1)
+	slots, mask := t.active.slots, uint32(len(t.active.slots)-1)
 	for index := range writes {
 		t.warmedSum += slots[writes[index].hash&mask].hash
 	}
 	for index := range writes {
-		slot := &slots[writes[index].hash&mask]
-		if slot.hash == writes[index].hash && slot.write != nil && len(slot.write.key) > 0 {
-			t.warmedSum += uint64(slot.write.key[0])
+		slot := slots[writes[index].hash&mask]
+		if slot.hash == writes[index].hash && slot.position != 0 {
+			t.warmedSum += uint32(t.active.arena.getEncoded(slot.position)[0])
 		}
 	}
 }

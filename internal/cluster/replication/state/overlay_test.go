@@ -13,7 +13,7 @@ func TestConcurrentFirstScansOfTablesSeeEveryWrite(t *testing.T) {
 	writes := newOverlay(0)
 	for index := range tableCount * rowCount {
 		key := []byte{byte(index % tableCount), byte(index / tableCount)}
-		writes.set(xxhash.Sum64(key), key, []byte{1}, presenceUnknown)
+		writes.set(uint32(xxhash.Sum64(key)), pendingWrite{key: key, value: []byte{1}, below: presenceUnknown})
 	}
 	var scans sync.WaitGroup
 	for table := range byte(tableCount) {
@@ -32,7 +32,7 @@ func TestConcurrentFirstScansOfTablesSeeEveryWrite(t *testing.T) {
 func TestScansDoNotVisitKeysThatWereCreatedAndDeleted(t *testing.T) {
 	writes, key := newOverlay(0), []byte{1, 2}
 	for _, value := range [][]byte{{1}, nil, {2}, {3}, nil} {
-		writes.set(xxhash.Sum64(key), key, value, presenceAbsent)
+		writes.set(uint32(xxhash.Sum64(key)), pendingWrite{key: key, value: value, below: presenceAbsent})
 		assert.Equal(t, len(value), writes.getTree([]byte{1}, []byte{2}).Len(), "value %v", value)
 	}
 }

@@ -91,7 +91,7 @@ func (p *Partition) UpdateEach(updateCount int, update func(int, kv.Txn, *Metada
 		p.updateMutex.Unlock()
 		return false
 	}
-	txn, bytesBefore, valueBytesBefore := &p.updater, p.active.byteCount, p.updater.values.usedBytes
+	txn, bytesBefore := &p.updater, p.active.byteCount
 	p.nextMetadata = p.metadata
 	for index := range updateCount {
 		update(index, txn, &p.nextMetadata)
@@ -101,7 +101,6 @@ func (p *Partition) UpdateEach(updateCount int, update func(int, kv.Txn, *Metada
 	reveal()
 	txn.publishWrites()
 	p.metadata, p.dirty = p.nextMetadata, true
-	p.active.byteCount += int64(txn.values.usedBytes - valueBytesBefore)
 	p.mutex.Unlock()
 	txn.resetStaged()
 	ownBytes := p.active.byteCount
@@ -140,7 +139,7 @@ func (p *Partition) flushLocked() Metadata {
 		return Metadata{}
 	}
 	p.mutex.RLock()
-	expectedCount := len(p.active.writes)
+	expectedCount := len(p.active.firstWrites)
 	p.mutex.RUnlock()
 	next := newOverlay(expectedCount * 3 / 4)
 	p.lockExclusively()
@@ -172,22 +171,24 @@ func (p *Partition) unlockExclusively() {
 
 func (p *Partition) writeOverlay(flushing *overlay, metadata Metadata) {
 	writes, byteCount := flushing.listSorted(), len(metadata.Replica)+writeOverheadBytes
-	for _, write := range writes {
+	for _, sorted := range writes {
+		write := flushing.arena.getWrite(sorted.position)
 		byteCount += batchRowBytes + len(write.key) + len(write.value)
 	}
 	batch := p.store.database.NewBatchWithSize(byteCount)
 	defer batch.Close()
 	p.store.failOnError(batch.Set(makeKey(p.id, sectionMetadata, nil), metadata.encode(), nil))
 	storedKey := makeKey(p.id, sectionData, nil)
-	for index, write := range writes {
+	for index, sorted := range writes {
 		yieldPeriodically(index + 1)
+		write := flushing.arena.getWrite(sorted.position)
 		storedKey = append(storedKey[:keyPrefixBytes], write.key...)
-		hash, key := write.hash, write.key
+		hash, key := p.hashKey(write.key), write.key
 		switch {
 		case write.value != nil:
 			p.filters.addFlushedKey(hash, key)
 			p.store.failOnError(batch.Set(storedKey, write.value, nil))
-		case write.below == presenceAbsent, write.below == presenceUnknown && p.getStored(hash, key) == nil:
+		case write.below == presenceUnknown && p.getStored(hash, key) == nil:
 			// A short-lived key leaves no tombstone for scans to skip.
 			continue
 		default:

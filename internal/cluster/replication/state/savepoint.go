@@ -1,32 +1,26 @@
 package state
 
-// undoRecord reverts one write of the running Partition.Update.
-type undoRecord struct {
-	write *pendingWrite
-	// previous is the value that write had, unless isNew says that the staged overlay lacked the key.
-	previous []byte
-	isNew    bool
-}
+import "slices"
 
 func (t *transaction) writeKey(key, value []byte) {
 	t.stageCopiedWrites()
-	hash := t.hashKey(key)
-	undo := t.stageWrite(hash, key, value, presenceLikely)
-	if undo.isNew && value != nil {
-		undo.write.below = t.getPublishedPresence(hash, key)
+	hash, below := t.hashKey(key), presenceLikely
+	if value != nil && t.staged.findSlot(uint32(hash), key).position == 0 {
+		below = t.getPublishedPresence(hash, key)
 	}
-	t.undoLog = append(t.undoLog, undo)
+	t.undoLog = append(t.undoLog, t.staged.set(uint32(hash), pendingWrite{key: key, value: value, below: below}))
 }
 
 // getPublishedPresence does not read the database. Most keys are read just before they are written.
 func (t *transaction) getPublishedPresence(hash uint64, key []byte) presence {
-	write := t.active.findWrite(hash, key)
-	if write != nil && write.value == nil {
+	value, isActive := t.active.findValue(hash, key)
+	if isActive && value == nil {
 		return presenceAbsent
-	} else if write != nil {
+	} else if isActive {
 		return presenceLikely
 	}
-	if t.flushing.findWrite(hash, key) != nil {
+	_, isFlushing := t.flushing.findValue(hash, key)
+	if isFlushing {
 		return presenceUnknown
 	}
 	if t.filters.isAbsent(hash, key) {
@@ -44,20 +38,12 @@ func (t *transaction) getPublishedPresence(hash uint64, key []byte) presence {
 // GetSavepoint implements kv.Reverter.
 func (t *transaction) GetSavepoint() int { return len(t.undoLog) }
 
-// RevertTo implements kv.Reverter. Only here does a write cost a lookup in the database.
+// RevertTo implements kv.Reverter.
 func (t *transaction) RevertTo(savepoint int) {
-	for index := len(t.undoLog) - 1; index >= savepoint; index-- {
-		undo := t.undoLog[index]
-		hash, key := undo.write.hash, undo.write.key
-		if undo.isNew {
-			undo.previous = t.getPublished(hash, key)
-		}
-		t.stageWrite(hash, key, undo.previous, presenceLikely)
+	for _, undo := range slices.Backward(t.undoLog[savepoint:]) {
+		t.staged.undoWrite(undo)
 	}
 	t.discardUndoFrom(savepoint)
 }
 
-func (t *transaction) discardUndoFrom(savepoint int) {
-	clear(t.undoLog[savepoint:])
-	t.undoLog = t.undoLog[:savepoint]
-}
+func (t *transaction) discardUndoFrom(savepoint int) { t.undoLog = t.undoLog[:savepoint] }

@@ -15,11 +15,10 @@ type transaction struct {
 	// copied has the writes of ApplyWrites. Invariant: it is empty, or staged is.
 	copied  []copiedWrite
 	undoLog []undoRecord
-	values  arena
 	// valueBuffer has the capacity maxArenaValueBytes.
 	valueBuffer []byte
 	// warmedSum keeps the compiler from dropping the loads of warmSlots.
-	warmedSum uint64
+	warmedSum uint32
 }
 
 // maxReusedWriteCount bounds the memory that the staged overlay keeps after a large update.
@@ -29,31 +28,20 @@ func newUpdater(p *Partition) transaction {
 	return transaction{Partition: p, staged: newOverlay(0), valueBuffer: make([]byte, 0, maxArenaValueBytes)}
 }
 
-// stageWrite takes ownership of a value above maxArenaValueBytes, and copies any other.
-func (t *transaction) stageWrite(hash uint64, key, value []byte, below presence) undoRecord {
-	return t.staged.set(hash, key, t.ownValue(value), below)
-}
-
-func (t *transaction) ownValue(value []byte) []byte {
-	if len(value) > 0 && len(value) <= maxArenaValueBytes {
-		return t.values.copyBytes(value)
-	}
-	return value
-}
-
 // publishWrites copies the staged writes to the active overlay. The caller holds both mutexes.
 func (t *transaction) publishWrites() {
 	t.publishCopiedWrites()
-	for _, write := range t.staged.writes {
+	for _, first := range t.staged.firstWrites {
+		write := t.staged.getNewestWrite(first)
 		if !write.isVoid() {
-			t.active.set(write.hash, write.key, write.value, write.below).write.isCopied = write.isCopied
+			t.active.replace(first.hash, write)
 		}
 	}
 }
 
 func (t *transaction) resetStaged() {
 	t.resetCopiedWrites()
-	if len(t.staged.writes) > maxReusedWriteCount {
+	if len(t.staged.firstWrites) > maxReusedWriteCount {
 		t.staged = newOverlay(0)
 	} else {
 		t.staged.reset()
@@ -63,25 +51,31 @@ func (t *transaction) resetStaged() {
 func (t *transaction) Get(key []byte) []byte {
 	t.stageCopiedWrites()
 	hash := t.hashKey(key)
-	write := t.staged.findWrite(hash, key)
-	if write != nil {
-		return write.value
+	value, found := t.staged.findValue(hash, key)
+	if found {
+		return value
 	}
 	return t.getPublished(hash, key)
 }
 
-func (t *transaction) getPublished(hash uint64, key []byte) []byte {
-	write := t.active.findWrite(hash, key)
-	if write == nil {
-		write = t.flushing.findWrite(hash, key)
+// findPublished is overlay.findValue for the active and the flushing overlay.
+func (t *transaction) findPublished(hash uint64, key []byte) (value []byte, found bool) {
+	value, found = t.active.findValue(hash, key)
+	if found {
+		return value, true
 	}
-	if write != nil {
-		return write.value
+	return t.flushing.findValue(hash, key)
+}
+
+func (t *transaction) getPublished(hash uint64, key []byte) []byte {
+	value, found := t.findPublished(hash, key)
+	if found {
+		return value
 	}
 	return t.getStored(hash, key)
 }
 
-// AvailableBuffer is safe to reuse, because stageWrite copies each value that fits into it.
+// AvailableBuffer is safe to reuse, because the staged overlay copies each value that fits into it.
 func (t *transaction) AvailableBuffer() []byte { return t.valueBuffer }
 
 func (t *transaction) Set(key, value []byte) { t.writeKey(key, value) }
@@ -108,8 +102,8 @@ func (t *transaction) Prefetch(keys [][]byte) {
 	// A flush updates the cache for the keys of its overlay, and must not be overtaken.
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
 		hash := p.hashKey(key)
-		return t.active.findWrite(hash, key) != nil || t.flushing.findWrite(hash, key) != nil ||
-			t.filters.isAbsent(hash, key)
+		_, isPublished := t.findPublished(hash, key)
+		return isPublished || t.filters.isAbsent(hash, key)
 	})
 	slices.SortFunc(keys, bytes.Compare)
 	if keys = slices.CompactFunc(keys, bytes.Equal); len(keys) < minPrefetchCount {

@@ -61,16 +61,14 @@ func CountWrites(txn kv.Txn) int { return len(txn.(*transaction).undoLog) }
 // AppendWrites appends the write set of a running Partition.Update, which applies entry, to encoded.
 func AppendWrites(encoded []byte, txn kv.Txn, entry []byte) []byte {
 	log, staged, searchOffset := txn.(*transaction).undoLog, txn.(*transaction).staged, 0
-	staged.writeSetCount++
 	for _, undo := range log {
-		write, flags := undo.write, presenceLikely
-		if write.writeSetNumber == staged.writeSetCount {
+		if undo.previous >= log[0].write.position { // An earlier element of log has the key.
 			continue
 		}
-		write.writeSetNumber = staged.writeSetCount
-		if undo.isNew {
+		write, flags := staged.getNewestWrite(undo.write), presenceLikely
+		if undo.previous == 0 {
 			flags = write.below
-		} else if undo.previous == nil {
+		} else if staged.arena.getWrite(undo.previous).value == nil {
 			flags = presenceAbsent
 		}
 		shared := findSpan(write.value, entry, searchOffset)
