@@ -1,7 +1,6 @@
 package content
 
 import (
-	"container/list"
 	"context"
 	"log/slog"
 	"time"
@@ -52,7 +51,7 @@ var (
 type DiskCache struct {
 	fs       vfs.FS
 	maxBytes uint64
-	index    slotIndex
+	index    *slotIndex
 	// store belongs to the goroutine of Run.
 	store slotStore
 
@@ -75,7 +74,7 @@ func NewDiskCache(fs vfs.FS, directory string, maxBytes int64) *DiskCache {
 	return &DiskCache{
 		fs:          fs,
 		maxBytes:    uint64(max(maxBytes, 0)),
-		index:       slotIndex{elements: map[objectRange]*list.Element{}},
+		index:       newSlotIndex(),
 		store:       slotStore{directory: directory, files: map[int64]*slotFile{}},
 		queue:       make(chan diskWrite, diskQueueBytes/minDiskWriteBytes),
 		queueBudget: semaphore.NewWeighted(diskQueueBytes),
@@ -134,7 +133,7 @@ func (c *DiskCache) writeRange(write diskWrite) {
 		c.recordError(err)
 		return
 	}
-	c.index.addEntry(indexEntry{write.key, written, write.isReused})
+	c.index.addEntry(write.key, written, write.isReused)
 	c.freeEvictedSlots()
 }
 

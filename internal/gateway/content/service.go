@@ -80,7 +80,7 @@ func NewService(client *bucket.Client, chunks ChunkStore, cacheBytes int64, disk
 				return uint32(len(cached.data) + len(key.object.Key) + cacheEntryOverheadBytes)
 			},
 			OnAtomicDeletion: func(event otter.DeletionEvent[objectRange, *cachedRange]) {
-				// Small exports that nobody has read would take most of the disk's writes from the ranges that hosts use.
+				// Small exports that nobody has read would take most of the disk's writes.
 				data, readCount := event.Value.data, event.Value.readCount.Load()
 				if event.WasEvicted() && (readCount > 0 || len(data) >= minDiskEntryBytes) {
 					diskCache.enqueueWrite(diskWrite{event.Key, data, readCount > 1})

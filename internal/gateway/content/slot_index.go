@@ -1,53 +1,96 @@
 package content
 
 import (
-	"container/list"
+	"crypto/sha256"
+	"encoding/binary"
 	"sync"
+
+	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 const protectedPercent = 80
 
 // slotIndex is a segmented LRU. An entry is protected from its second read on, and only other
 // protected entries can displace it, so a scan of any length evicts none. It is safe for concurrent use.
+//
+// It has no allocation for each entry, because the garbage collector would visit hundreds of thousands of them.
 type slotIndex struct {
-	mutex                                     sync.Mutex
-	elements                                  map[objectRange]*list.Element
-	probationary, protected                   list.List
+	mutex   sync.Mutex
+	indexes map[rangeHash]int32
+	// entries begins with the heads of the three rings.
+	entries                                   []indexEntry
 	capacityBytes, totalBytes, protectedBytes uint64
 	removedSlots                              []slot
 }
 
+// The rings. The next entry after a head is the newest.
+const (
+	probationaryRing int32 = iota
+	protectedRing
+	unusedRing
+	ringCount
+)
+
 type indexEntry struct {
-	key         objectRange
-	slot        slot
-	isProtected bool
+	key            rangeHash
+	slot           slot
+	ring           int32
+	previous, next int32
+}
+
+// rangeHash stands for an objectRange.
+type rangeHash [sha256.Size]byte
+
+func hashRange(key objectRange) rangeHash {
+	encoded := wire.Encode(&key.object)
+	return sha256.Sum256(binary.AppendUvarint(binary.AppendUvarint(encoded, key.offset), key.length))
+}
+
+func newSlotIndex() *slotIndex {
+	x := &slotIndex{indexes: map[rangeHash]int32{}}
+	for ring := range ringCount {
+		x.entries = append(x.entries, indexEntry{previous: ring, next: ring})
+	}
+	return x
 }
 
 func (x *slotIndex) hasKey(key objectRange) bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return x.elements[key] != nil
+	_, isPresent := x.indexes[hashRange(key)]
+	return isPresent
 }
 
 // promoteSlot returns the slot of key, and makes it the most recent protected entry.
 func (x *slotIndex) promoteSlot(key objectRange) (stored slot, isPresent bool) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if x.elements[key] == nil {
+	index, isPresent := x.indexes[hashRange(key)]
+	if !isPresent {
 		return slot{}, false
 	}
-	entry := x.unlinkEntry(x.elements[key])
-	entry.isProtected = true
-	x.linkEntry(entry)
+	stored = x.entries[index].slot
+	x.moveEntry(index, protectedRing)
 	x.enforceCapacity()
-	return entry.slot, true
+	return stored, true
 }
 
-// addEntry requires that entry.key is absent.
-func (x *slotIndex) addEntry(entry indexEntry) {
+// addEntry requires that key is absent.
+func (x *slotIndex) addEntry(key objectRange, stored slot, isProtected bool) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.linkEntry(entry)
+	index := x.entries[unusedRing].next
+	if index == unusedRing {
+		index = int32(len(x.entries))
+		x.entries = append(x.entries, indexEntry{ring: unusedRing, previous: index, next: index})
+	}
+	entry, ring := &x.entries[index], probationaryRing
+	entry.key, entry.slot = hashRange(key), stored
+	x.indexes[entry.key] = index
+	if isProtected {
+		ring = protectedRing
+	}
+	x.moveEntry(index, ring)
 	x.enforceCapacity()
 }
 
@@ -55,11 +98,11 @@ func (x *slotIndex) addEntry(entry indexEntry) {
 func (x *slotIndex) removeSlot(key objectRange, expected slot) bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	element := x.elements[key]
-	if element == nil || element.Value.(indexEntry).slot != expected {
+	index, isPresent := x.indexes[hashRange(key)]
+	if !isPresent || x.entries[index].slot != expected {
 		return false
 	}
-	x.removedSlots = append(x.removedSlots, x.unlinkEntry(element).slot)
+	x.removeEntry(index)
 	return true
 }
 
@@ -85,32 +128,36 @@ func (x *slotIndex) drainRemovedSlots() (removedSlots []slot) {
 
 func (x *slotIndex) enforceCapacity() {
 	for x.protectedBytes > x.capacityBytes*protectedPercent/100 {
-		entry := x.unlinkEntry(x.protected.Back())
-		entry.isProtected = false
-		x.linkEntry(entry)
+		x.moveEntry(x.entries[protectedRing].previous, probationaryRing)
 	}
 	for x.totalBytes > x.capacityBytes {
-		x.removedSlots = append(x.removedSlots, x.unlinkEntry(x.probationary.Back()).slot)
+		x.removeEntry(x.entries[probationaryRing].previous)
 	}
 }
 
-func (x *slotIndex) linkEntry(entry indexEntry) {
-	segment, weight := &x.probationary, uint64(computeDiskWeight(entry.slot.length))
-	if x.totalBytes += weight; entry.isProtected {
-		segment = &x.protected
-		x.protectedBytes += weight
-	}
-	x.elements[entry.key] = segment.PushFront(entry)
+func (x *slotIndex) removeEntry(index int32) {
+	x.removedSlots = append(x.removedSlots, x.entries[index].slot)
+	delete(x.indexes, x.entries[index].key)
+	x.moveEntry(index, unusedRing)
 }
 
-func (x *slotIndex) unlinkEntry(element *list.Element) indexEntry {
-	entry := element.Value.(indexEntry)
-	segment, weight := &x.probationary, uint64(computeDiskWeight(entry.slot.length))
-	if x.totalBytes -= weight; entry.isProtected {
-		segment = &x.protected
+// moveEntry makes the entry at index the newest of ring.
+func (x *slotIndex) moveEntry(index, ring int32) {
+	entry := &x.entries[index]
+	weight := uint64(computeDiskWeight(entry.slot.length))
+	if entry.ring != unusedRing {
+		x.totalBytes -= weight
+	}
+	if entry.ring == protectedRing {
 		x.protectedBytes -= weight
 	}
-	segment.Remove(element)
-	delete(x.elements, entry.key)
-	return entry
+	if ring != unusedRing {
+		x.totalBytes += weight
+	}
+	if ring == protectedRing {
+		x.protectedBytes += weight
+	}
+	x.entries[entry.previous].next, x.entries[entry.next].previous = entry.next, entry.previous
+	entry.ring, entry.previous, entry.next = ring, ring, x.entries[ring].next
+	x.entries[entry.next].previous, x.entries[ring].next = index, index
 }
