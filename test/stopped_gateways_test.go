@@ -71,7 +71,8 @@ func TestThreeOfSevenGatewaysStopNoOperation(t *testing.T) {
 	}
 	hosts := append(f.hosts, f.addHostProcess())
 	for shard := 1; shard <= outageShardCount; shard++ {
-		f.requireService(hosts[shard%len(hosts)], fmt.Sprint("f", shard), prefixes[shard], prefixes[shard%outageShardCount+1])
+		otherShard := shard%outageShardCount + 1
+		f.requireService(hosts[shard%len(hosts)], fmt.Sprint("f", shard), prefixes[shard], prefixes[otherShard])
 	}
 }
 

@@ -27,6 +27,8 @@ func init() {
 	flags.BoolVar(&config.IsFlat, "flat", false, "put all files into one directory instead of ten into each claim directory")
 	flags.IntVar(&config.WriteRate, "write-rate", 1000, "API overwrites, additions and deletes per second under the old prefix")
 	flags.Float64Var(&config.PrefixWriteRate, "prefix-write-rate", 0, "writes per second beyond which the store answers SlowDown; Amazon S3 starts at 3500; 0 is unlimited")
+	flags.StringVar(&config.ProfileDirectory, "profile-dir", "",
+		"write profiles and metrics of the first 10 s of the move to this `directory`")
 	flags.BoolVar(&config.KillGateway, "kill-gateway", false, "kill a gateway during the move")
 	flags.BoolVar(&config.RenameAgain, "rename-again", false, "rename the directory a second time during the move, and back")
 }

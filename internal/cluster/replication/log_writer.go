@@ -143,7 +143,8 @@ func (rt *Runtime) isWriteStalled() bool {
 
 // isWriteDegraded does not blame the disk for a duration that includes long waits for a processor.
 func (rt *Runtime) isWriteDegraded() bool {
-	return rt.writer.lastDuration >= degradedWriteDuration && (rt.config.IsShortOfCPU == nil || !rt.config.IsShortOfCPU())
+	isShortOfCPU := rt.config.IsShortOfCPU != nil && rt.config.IsShortOfCPU()
+	return rt.writer.lastDuration >= degradedWriteDuration && !isShortOfCPU
 }
 
 func (rt *Runtime) isDiskSlow() bool { return rt.isWriteStalled() || rt.now < rt.writer.slowUntil }

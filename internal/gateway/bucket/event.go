@@ -40,6 +40,8 @@ type Event struct {
 	Sequencer string
 	// IsAmbiguous means that Key is one of two readings of the message, so the bucket need not have it.
 	IsAmbiguous bool
+	// WasDeliveredInTime means that the queue first delivered the message within maxDeliveryTime.
+	WasDeliveredInTime bool
 }
 
 const maxVersionIDBytes = 1024

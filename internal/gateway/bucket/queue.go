@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
@@ -38,6 +40,8 @@ const (
 	// slowVisibilityTimeout replaces it for as long after a slow batch. Otherwise the messages of an
 	// overloaded gateway would return before their deletion, and add to its load.
 	slowVisibilityTimeout = 10 * time.Second
+	// maxDeliveryTime is far below the lag at which the feed is stale.
+	maxDeliveryTime = 10 * time.Second
 	// batchingDelay lets a batch fill after a partial one, which bounds the request rate at low load.
 	batchingDelay   = 20 * time.Millisecond
 	queuePauseDelay = 50 * time.Millisecond
@@ -170,6 +174,9 @@ func (q *queueConsumer) handleBatch(ctx context.Context, batch *messageBatch) er
 	startTime := time.Now()
 	results := q.handle(ctx, batch.events)
 	q.adaptHandlerLimit(startTime, batch.events, results)
+	if slices.ContainsFunc(results, func(err error) bool { return status.Is(err, status.Overloaded) }) {
+		extendVisibility()
+	}
 	receipts := make([]receiptEntry, 0, len(batch.messages))
 	for index, message := range batch.messages {
 		if err := cmp.Or(results[:message.eventCount]...); err == nil {
@@ -186,16 +193,18 @@ func (q *queueConsumer) handleBatch(ctx context.Context, batch *messageBatch) er
 }
 
 // adaptHandlerLimit leaves an overload in the queue. Otherwise receiving each event many times would take the CPU of the imports.
+// A few busy directories do not count, because the events of all others would wait behind theirs.
 func (q *queueConsumer) adaptHandlerLimit(startTime time.Time, events []Event, results []error) {
-	pendingKeys := map[string]bool{}
+	pendingPrefixes := map[string]bool{}
 	for index, err := range results {
 		if status.Is(err, status.Pending) {
-			pendingKeys[events[index].Key] = true
+			prefix, _ := keymap.SplitKey(events[index].Key)
+			pendingPrefixes[prefix] = true
 		}
 	}
-	if len(pendingKeys) > maxBatchMessages/2 {
+	if len(pendingPrefixes) > maxBatchMessages/2 {
 		q.handlerLimit.RecordThrottling(startTime)
-	} else if len(pendingKeys) <= 1 {
+	} else if len(pendingPrefixes) <= 1 {
 		q.handlerLimit.RecordSuccess()
 	}
 }
@@ -231,13 +240,16 @@ func (q *queueConsumer) receiveBatch(ctx context.Context) (batch messageBatch, e
 
 func (q *queueConsumer) decodeMessage(batch *messageBatch, encoded gjson.Result) {
 	var receiptHandle string
+	var firstReceiveTime time.Time
 	previousCount := len(batch.events)
 	encoded.ForEach(func(key, value gjson.Result) bool {
 		switch key.Str {
 		case "ReceiptHandle":
 			receiptHandle = value.Str
 		case "Attributes":
-			queueMilliseconds := value.Get(receiveTimeAttribute).Int() - value.Get(sendTimeAttribute).Int()
+			receiveMilliseconds := value.Get(receiveTimeAttribute).Int()
+			firstReceiveTime = time.UnixMilli(receiveMilliseconds)
+			queueMilliseconds := receiveMilliseconds - value.Get(sendTimeAttribute).Int()
 			batch.isLate = batch.isLate || queueMilliseconds >= backlogQueueTime.Milliseconds()
 		case "Body":
 			var err error
@@ -248,6 +260,10 @@ func (q *queueConsumer) decodeMessage(batch *messageBatch, encoded gjson.Result)
 		}
 		return true
 	})
+	for index := previousCount; index < len(batch.events); index++ {
+		event := &batch.events[index]
+		event.WasDeliveredInTime = firstReceiveTime.Sub(event.Time).Abs() < maxDeliveryTime && !event.Time.IsZero()
+	}
 	batch.messages = append(batch.messages, queueMessage{receiptHandle, len(batch.events) - previousCount})
 }
 

@@ -1,8 +1,8 @@
 package bucket
 
 import (
+	"fmt"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -12,13 +12,13 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
-func TestOnlyTimedOutImportsOfManyKeysLowerTheHandlerLimit(t *testing.T) {
+func TestOnlyTimedOutImportsOfManyDirectoriesLowerTheHandlerLimit(t *testing.T) {
 	limit := 0
 	consumer := &queueConsumer{handlerLimit: workqueue.NewAdaptiveLimit(maxHandlerCount, maxHandlerCount, func(next int) { limit = next })}
-	finishBatch := func(code status.Code, keyCount int) {
+	finishBatch := func(code status.Code, directoryCount int) {
 		events := make([]Event, maxBatchMessages)
 		for index := range events {
-			events[index].Key = strconv.Itoa(index % keyCount)
+			events[index].Key = fmt.Sprint(index%directoryCount, "/", index)
 		}
 		consumer.adaptHandlerLimit(time.Now(), events, slices.Repeat([]error{status.Errorf(code, "not imported")}, len(events)))
 	}

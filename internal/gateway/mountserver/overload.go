@@ -46,7 +46,8 @@ func (s *Server) classifyRequest(request any) (class load.Class, cost time.Durat
 		*protocol.EarlyCheckRequest:
 		return load.ClassHost, readCost
 	case *protocol.ReadExtentRequest:
-		return s.classifyRead(request.File), readCost + time.Duration(min(request.Extent.Length, rpc.MaxMessageBytes))*byteCost
+		byteCount := min(request.Extent.Length, rpc.MaxMessageBytes)
+		return s.classifyRead(request.File), readCost + time.Duration(byteCount)*byteCost
 	case *protocol.WriteChunkRequest:
 		return load.ClassHost, mutationCost + time.Duration(len(request.Data))*byteCost
 	case *protocol.SaveRequest:

@@ -48,7 +48,9 @@ func (s *Service) AdmitExport(
 	}
 	if backlog := s.workers.backlog; !backlog.HasCapacity(fileSize) {
 		startTime := clock.Now()
-		err := s.waitAsLeader(ctx, shard, func(ctx context.Context) error { return backlog.AwaitCapacity(ctx, fileSize) })
+		err := s.waitAsLeader(ctx, shard, func(ctx context.Context) error {
+			return backlog.AwaitCapacity(ctx, fileSize)
+		})
 		s.backlogWaits.RecordWait(clock.Now()-startTime, clock.Now())
 		if err != nil {
 			return err

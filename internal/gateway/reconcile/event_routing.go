@@ -106,9 +106,13 @@ var resultNotLeader = HintResult{status.NotLeader, "the node does not lead the s
 
 // serveEvents starts the work of every shard before it waits for any.
 func (s *Service) serveEvents(_ context.Context, batch *EventBatch) (*HintReply, error) {
-	results, indexes := make([]HintResult, len(batch.Keys)), make([]int, len(batch.Keys))
-	for index := range indexes {
-		results[index], indexes[index] = resultNotLeader, index
+	results, indexes := make([]HintResult, len(batch.Keys)), make([]int, 0, len(batch.Keys))
+	for index := range batch.Keys {
+		if s.workers.imports.hasBacklog(batch.Keys[index].Key) {
+			results[index] = resultDirectoryBacklog
+		} else {
+			results[index], indexes = resultNotLeader, append(indexes, index)
+		}
 	}
 	var waits []func()
 	getShard := func(index *int) statemachine.ShardID {

@@ -115,7 +115,12 @@ func (s *Service) verifyHints(ctx context.Context, key *engine.KeyHints) error {
 func (s *Service) finishEvent(event *bucket.Event, result HintResult) error {
 	// The event of a failing key returns for days. Its age says nothing about the feed.
 	if result.Code == status.OK || result.Code == status.Pending || result.Code == status.Overloaded {
-		s.health.Feed.RecordEvent(event.Key, event.Time)
+		// What the queue has delivered in time says nothing about other directories, however late it is by now.
+		sampleName := event.Key
+		if event.WasDeliveredInTime {
+			sampleName = getKeyPrefix(event.Key)
+		}
+		s.health.Feed.RecordEvent(sampleName, event.Time)
 		age := s.bucket.GetTime().Sub(event.Time)
 		s.health.Feed.RecordStartupEvent(event.Key, age)
 		if !event.Time.IsZero() {
@@ -125,8 +130,8 @@ func (s *Service) finishEvent(event *bucket.Event, result HintResult) error {
 	if result.Code == status.OK {
 		eventCount.Inc()
 	}
-	if result.Code == status.Pending { // makes the consumer of the queue take fewer events
-		return status.Errorf(status.Pending, "synchronize key %q: %s", event.Key, result.Cause)
+	if result.Code == status.Pending || result.Code == status.Overloaded { // These slow the consumer of the queue.
+		return status.Errorf(result.Code, "synchronize key %q: %s", event.Key, result.Cause)
 	}
 	return result.makeError(event.Key)
 }

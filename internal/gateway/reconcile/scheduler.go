@@ -347,7 +347,7 @@ func (s *scheduler) dispatchTask(t *task) {
 	}
 	if t.pool != pool {
 		t.pool = pool
-		pool.Submit(job{s, t, pool})
+		s.workers.submitJob(job{s, t, pool})
 	}
 }
 
@@ -438,7 +438,8 @@ func (s *scheduler) canPace(key string) bool {
 	if t == nil || t.isInteractive || t.runningPool == nil {
 		return false
 	}
-	return t.runningPool != s.workers.interactivePool && t.runningPool != s.workers.movePool && !t.runningPool.HasQueue()
+	pool := t.runningPool
+	return pool != s.workers.interactivePool && pool != s.workers.movePool && !s.workers.hasQueue(pool)
 }
 
 // waitForWorkers must be called after ctx has ended.

@@ -42,6 +42,8 @@ type workers struct {
 	exportPools                           [admission.ClassCount]*workqueue.Pool[job]
 
 	gate, backgroundGate *load.Gate
+	// imports precedes importPool.
+	imports importQueue
 
 	moveLimit *workqueue.AdaptiveLimit
 	backlog   *admission.Backlog
@@ -64,8 +66,10 @@ func newWorkers() *workers {
 	}
 	// A wait fails only once the term has ended, and runTask then does nothing.
 	w.importPool = workqueue.NewPool(importConcurrency, importConcurrency, func(j job) {
-		_ = w.gate.AwaitTurn(j.scheduler.ctx, load.ClassImport, "", importCost)
+		prefix := getKeyPrefix(j.task.key.Name)
+		_ = w.gate.AwaitTurn(j.scheduler.ctx, load.ClassImport, prefix, importCost)
 		j.scheduler.runTask(j.task, j.pool)
+		w.imports.finishJob(prefix)
 	})
 	w.movePool = workqueue.NewPool(maxMoveConcurrency, maxMoveConcurrency, func(j job) {
 		_ = w.backgroundGate.AwaitTurn(j.scheduler.ctx, load.ClassMove, "", moveCost)
@@ -80,6 +84,19 @@ func newWorkers() *workers {
 		moveConcurrencyGauge.Set(float64(limit))
 	})
 	return w
+}
+
+func (w *workers) submitJob(j job) {
+	if j.pool == w.importPool {
+		w.imports.submitJob(j)
+	} else {
+		j.pool.Submit(j)
+	}
+}
+
+// hasQueue reports whether a job waits for a worker of pool.
+func (w *workers) hasQueue(pool *workqueue.Pool[job]) bool {
+	return pool.HasQueue() || pool == w.importPool && w.imports.hasWaitingJob()
 }
 
 // stopAfter paces throttled exports until ctx ends. It then discards the queued jobs, and waits for the running ones.

@@ -77,6 +77,8 @@ func (s *Surge) shareQueue(queues *[actionKindCount]*kindQueue) {
 func (s *Surge) recordAction(finished action, latency time.Duration) {
 	definition := &actionDefinitions[finished.kind]
 	if s != nil && definition.callCount > 0 {
-		s.ObserveAction(FinishedAction{definition.name, finished.hostIndex, definition.callCount, finished.offset, latency})
+		s.ObserveAction(FinishedAction{
+			definition.name, finished.hostIndex, definition.callCount, finished.offset, latency,
+		})
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
@@ -23,6 +25,8 @@ import (
 
 // disturbanceInterval separates the start of the writers, the renames and the crash.
 const disturbanceInterval = time.Second
+
+const profileDuration = 10 * time.Second
 
 // RenameConfig describes a run of RunRename.
 type RenameConfig struct {
@@ -36,6 +40,8 @@ type RenameConfig struct {
 	// KillGateway and RenameAgain disturb the move with a crash, and with a second rename and a rename back.
 	KillGateway bool `json:"kill_gateway"`
 	RenameAgain bool `json:"rename_again"`
+	// ProfileDirectory, if set, receives the files of bench.RecordProfiles for profileDuration from the rename.
+	ProfileDirectory string `json:"-"`
 }
 
 // RenameReport holds the figures of RunRename. The throughput covers the time until the bucket has converged.
@@ -86,10 +92,14 @@ func RunRename(ctx context.Context, info *devcluster.Info, config RenameConfig) 
 		}
 		stopWriters := r.startWriters()
 		err = clock.Sleep(ctx, disturbanceInterval)
+		var profiles errgroup.Group
+		if config.ProfileDirectory != "" {
+			profiles.Go(func() error { return bench.RecordProfiles(ctx, info, config.ProfileDirectory, profileDuration) })
+		}
 		if err == nil {
 			r.report.ThroughputReport, err = s.measureThroughput(config.FileCount, r.moveTree)
 		}
-		if err = errors.Join(err, stopWriters()); err != nil {
+		if err = errors.Join(err, stopWriters(), profiles.Wait()); err != nil {
 			return nil, err
 		}
 		r.report.CheckedWrites = len(r.writes)
