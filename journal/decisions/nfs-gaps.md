@@ -73,3 +73,36 @@ The opens of a gateway that is down are unknown, so a reservation can be granted
 
 A keyed checksum would not stop a client that knows the cluster's id. The directory's shard instead fetches the allocator's pending messages, and refuses an id that is still unknown: at once instead of after 60 s.
 Requests and replies have one budget for all connections, with a unit test; there was nothing to run it against before.
+
+## Lookups in the process
+
+A gateway that leads the shard now answers its own hosts' lookups of files without a connection. Directories keep the connection, on which their leases are recalled.
+`bench nfs --duration 3s` on three shared cores at load averages of 70 to 500; lookups a second, with the servers' µs of CPU:
+
+| Round | Before | After | Ganesha |
+|---|---|---|---|
+| 1 | 11,699 (136) | 15,290 (102) | 15,112 (106) |
+| 2 | failed with `NFS4ERR_BADSESSION`, probably a client idle for 20 s during a stall | 19,311 (89) | 15,365 (98) |
+| 3 to 5 | not run | 20,463 (84), 19,971 (86), 22,310 (76) | 16,583 (108), 16,029 (115), 15,221 (121) |
+
+One of three clients gains, and a closed loop gives it more than a third of the requests. A larger cluster gains less. Reads of 1 MiB were at 65% to 117% of Ganesha, with either about 1,200 or over 2,500 µs of CPU; the cause is not known.
+
+## Stress with three processors
+
+Two hosts, a move every 0.5 to 2 s, on the same overloaded cores.
+
+| Server | Faults | SQLite transactions | Result |
+|---|---|---|---|
+| Before | 74 moves | not counted | `EEXIST` from an exclusive create |
+| Refusals in memory | 117 moves | 293 | one `EEXIST` |
+| Refusals on a shard | 111 moves | 80 | one host lost its state |
+| Superseded cores refuse | 38 moves | 154 | one host lost its state |
+| The same | 47 moves, kills, pauses and stops | 109 | pass, with fsx and git |
+| Random CREATE_SESSION sequence | 16 moves | 186 | fsx got `EIO` from `msync` |
+| The same, without fsx | 195 moves | 265 | pass |
+| The same, with fsx | 34 moves, kills, pauses and stops | 186 | pass |
+
+The fsx error is open. No draft was refused, so I infer that the view was clean: an unlock by the same user, or an interrupted one, had published its edit, and the next takeover could not tell that revision from another
+writer's. A stored view of each such publication would tell, except after a crash between the two commands. It is not built.
+
+`verify --nfs --gateways 3 --duration 40s`, seeds 8101 to 8105: 81,176 operations, 50 faults, no violation.

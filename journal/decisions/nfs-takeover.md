@@ -41,3 +41,5 @@ No run left a conflict copy.
 - **Each error** was an I/O error for a transaction that had committed. I take both for the repeated unlink of the journal, but could not reproduce one with a trace. Shards now store a digest with the result of a removal or a rename, and a repetition that finds no source succeeds if the
   lease has that digest. The second error followed that change. A later request could take the same slot and overwrite the result, which a test confirms, so a claimed lease now reuses a slot only after 32 others.
   Creates get no such answer: a second process of the host that asks for the same lock name would be told that it has it.
+
+The rule for repeated removals has since been replaced: see [nfs-gaps.md](nfs-gaps.md).
