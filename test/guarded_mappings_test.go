@@ -64,5 +64,6 @@ require_equal(read_file(remote + "table"), expected)
 write_file(remote + "table", b"d" * 50_000, 0)
 fcntl.flock(lock, fcntl.LOCK_EX)
 fcntl.flock(lock, fcntl.LOCK_UN)
-require_equal([send_file(table), os.fstat(table).st_size, ctypes.string_at(address, 20_000)], [expected, 20_000, expected])`)
+require_equal([send_file(table), os.fstat(table).st_size], [expected, 20_000])
+require_equal(ctypes.string_at(address, 20_000), expected)`)
 }

@@ -182,6 +182,21 @@ func TestMarkerWithoutPermissionsOverAPrivateDirectoryGetsThem(t *testing.T) {
 	f.requirePermissions(map[string]string{"inbox": "0:0 700"})
 }
 
+func TestExportOfAMarkerOpensNoDirectoryThatAnObjectClientHasClosed(t *testing.T) {
+	f := startSmallCluster(t)
+	f.hosts[0].runScript("mkdir -m 777 inbox")
+	f.runTool("sync", f.directory)
+	release := f.holdExports("inbox/")
+	f.hosts[0].runScript("chmod 775 inbox")
+	f.waitForHeldRequests(true)
+	f.putObjectWithUserMetadata("inbox/", "", map[string]string{"file-permissions": "0040750"})
+	release()
+	f.waitForOutput(f.hosts[0], "stat -c %a inbox", "750")
+	f.waitUntil(func() error {
+		return compareContent("0040750", []byte(f.headObject("inbox/").Metadata["file-permissions"]))
+	})
+}
+
 func TestPrivateDirectoryDirectlyAfterAWiderMarkerKeepsItsKeysPrivate(t *testing.T) {
 	f := startSmallCluster(t)
 	f.hosts[0].runScript("mkdir -m 700 inbox")

@@ -93,7 +93,8 @@ func (r *runner) compareRuns(cluster *devcluster.Cluster, p program, lagTimeout 
 		}
 		return describeMismatch(steps, expected, results)
 	}
-	require.Empty(r.t, checkResults(expectedLocal, localResults, false), "the oracle is wrong about the local file system")
+	require.Empty(r.t, checkResults(expectedLocal, localResults, false),
+		"the oracle is wrong about the local file system")
 
 	mountDirectory, err := os.MkdirTemp(cluster.Hosts[0].MountPath, "")
 	require.NoError(r.t, err)

@@ -17,7 +17,8 @@ import (
 const lmdbProgram = `
 import itertools, lmdb, sys, time
 directory, role, *options = sys.argv[1:]
-environment = lmdb.open(directory, map_size=1 << 28, readonly=role in ("list", "follow"), writemap="writemap" in options)
+environment = lmdb.open(directory, map_size=1 << 28, readonly=role in ("list", "follow"),
+                        writemap="writemap" in options)
 
 def read_keys():
     with environment.begin() as transaction:

@@ -112,8 +112,8 @@ type SaveRequest struct {
 	ExtendedChanges []AttributeChange
 	// IsRewrite marks the first save of a handle that was opened with O_TRUNC.
 	IsRewrite bool
-	// GuardFiles lists up to model.MaxGuardCount other files on which the writer held or had inherited an exclusive lock,
-	// and model.UnlistedGuard if there were more.
+	// GuardFiles lists up to model.MaxGuardCount other files on which the writer held or had inherited an exclusive
+	// lock, and model.UnlistedGuard if there were more.
 	GuardFiles []model.InodeID
 	// DraftID, if not 0, names the handle's staged draft, and is unique within the lease. A save that succeeds deletes
 	// that draft. With Withdraw, or with Abandon, the request only deletes the draft, or makes it a conflict copy.

@@ -38,6 +38,8 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 			recoverVersion(txn, directory, location, entry, request)
 		} else if request.Mode == keytable.ImportRestored {
 			namespace.ChangeMarker(txn, &namespace.Metadata{File: model.FileRef{Inode: directory.ID}, Attributes: request.Attributes})
+		} else if request.Mode == keytable.ImportShadowed && txn.ClusterVersion >= 4 {
+			restrictToShadowedMarker(txn, directory, request)
 		}
 		return true
 	}

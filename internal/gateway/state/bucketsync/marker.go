@@ -45,6 +45,25 @@ func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request
 	}
 }
 
+// restrictToShadowedMarker removes from directory the mode bits that the marker of request lacks. All empty markers have
+// one ETag, so the condition of an export passes over a marker that is not imported yet. Nothing orders that against a
+// chmod, so neither may open the directory.
+func restrictToShadowedMarker(txn *statemachine.Txn, directory *namespace.Directory, request *keytable.Import) {
+	marker := namespace.LoadMarker(txn, directory.ID)
+	if marker == nil || marker.NeedsMetadata || request.Missing&protocol.SetMode != 0 {
+		return
+	}
+	attributes := marker.Stat.Attributes
+	attributes.Mode &= request.Attributes.Mode | ^uint32(0o777)
+	if attributes == marker.Stat.Attributes {
+		return
+	}
+	namespace.ChangeMarker(txn, &namespace.Metadata{File: directory.GetRef(), Attributes: attributes})
+	markerImported.Send(txn, directory.Location.Directory.Home(), &namespace.Metadata{
+		File: directory.GetRef(), Attributes: attributes, Missing: ^protocol.SetMode,
+	})
+}
+
 // requestMarkerAttributes makes the next lookup of a directory read its marker, if the last one found none.
 // The listing has then overtaken the event of the marker, which no longer causes an import.
 func requestMarkerAttributes(txn *statemachine.Txn, directory *model.FileRef) {

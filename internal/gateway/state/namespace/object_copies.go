@@ -18,7 +18,7 @@ type ObjectCopy struct {
 	Revision model.Revision
 }
 
-// formatObjectCopyName returns the name of the row of object. It has a slash and does not end in one, unlike the others.
+// formatObjectCopyName returns the name of the row of object. No other has a slash and ends in a dot.
 func formatObjectCopyName(object *model.ObjectRef) string {
 	return object.Key + "/" + string(object.Version) + "/" + object.ETag + "."
 }

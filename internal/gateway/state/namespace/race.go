@@ -18,7 +18,8 @@ import (
 // and EntrySync.PathImportIndex.
 
 const (
-	tableVacantWrite = 0x57 // era, directory, name: ObjectWrite. era, 0, prefix: RemovedDirectory. Alone: the last era of those. See also object_copies.go.
+	// tableVacantWrite also has the rows of object_copies.go.
+	tableVacantWrite = 0x57 // era, directory, name: ObjectWrite. era, 0, prefix: RemovedDirectory. Alone: the last era of those.
 	// generationsPerEra makes a vacant name remember its object write for more than a day.
 	generationsPerEra = 1024
 )
