@@ -18,6 +18,25 @@ No changed assertion accepts the loss of a saved write. Five checks cover less t
 | The engine's `regressionSeeds` | Seeds with `trustsEvents`, about a fifth, run other schedules | They no longer reproduce the failures for which they were kept. Find new seeds with each fix reverted, or script the schedules |
 | Differential model | 13 more `rejectIf` conditions | Each marks a case that the model cannot decide, and those read narrowly. But the fallback, `checkInvariants`, detects lost and invented bytes, not a stale read or a mix of two revisions. The share of rejected calls has no bound. Seeds 8614, 8885 and 9715 still fail, outside CI's range |
 
+### Repairs
+
+Someone other than the reviewer made them. Each control was run once.
+
+| Check | Repair | Negative control |
+|---|---|---|
+| Descendants of a holder | The bug is fixed. `TestOrphanOfExpiredLockHolderIsFencedBelowASubreaper` has a cluster for each case: in one cluster the lost lock of each case fenced the orphans of all, and 4 of 5 new cases passed without the fix | 3 of 3 fail before |
+| `TestSharedOpens` | Runs `bind-mount` without the step `rewritten` | None |
+| The two tests of events | Wait for imports from events | Each fails with its bug put back |
+| `TestFailingKeyIsListedAndReported` | Has a variant with events, requires `EIO` from `stat`, and compares the bucket | None |
+| `regressionSeeds` | Each program runs under 20 schedules, with and without `trustsEvents`. Most seeds were errors of the oracle. Of the three fixes that they guarded, two now have scripted schedules, one of them new | With each fix reverted: the seeds find one (12 runs), and the scripts the other two. The seeds alone had missed both |
+| Differential invariants | Reads without a concurrent writer must agree on all hosts, have a lone writer's cells, and keep their snapshot. The model may reject at most 8% of valid calls (7.4% over 300 seeds) | Three planted wrong reads are reported |
+
+| Seed | Verdict |
+|---|---|
+| 8614 | The model. A parent wrote while its child held the `flock` of their description, and then locked that itself. The contract does not say that the edit was locked, and `EIO` is safe. Now rejected |
+| 8885 | The product. `fsync` saved another handle's append that its descriptor could not read, and then advanced across a truncation as if its own process had saved. That append is now saved as by its timer |
+| 9715 | The model. A reopen through `/proc` under a lock on the file is a use of the handle, so the downgrade saved it, which the contract permits. Now rejected |
+
 ## As strict as the contract
 
 | Check | Change | Verdict |
@@ -46,4 +65,3 @@ No changed assertion accepts the loss of a saved write. Five checks cover less t
 - The changed tests of `internal/s3sim`, `client/session`, `replication/wal` and `bench/scenario`.
 - The generator's new dispatcher and `bench/sessionhost`.
 - The bodies of four tests that moved out of `new_core_test.go`; only their names were found.
-- The causes of the three failing differential seeds.

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,6 +49,30 @@ func TestExportDoesNotOverrideDeleteThatLateWriteHides(t *testing.T) {
 		w.runUntilIdle(change)
 		requireConvergedObjects(t, w, expected)
 	}
+}
+
+// writeOvertaker calls applyWrite just before the next bucket write.
+type writeOvertaker struct {
+	defaultChooser
+	applyWrite func()
+}
+
+func (o *writeOvertaker) chooseFault(count int, _ bool) int {
+	if count == writeFaultCount {
+		o.applyWrite()
+	}
+	return 0
+}
+
+func TestExportDoesNotOverrideDeleteThatLateWriteHidesAfterItsCheck(t *testing.T) {
+	w := newWorld(settings{})
+	w.runSetup("list .")
+	applyCreation := runWithLateWrite(t, w, "save a")
+	w.runObjectOperation("DELETE", "a", "a")
+	w.events = nil // The scan finds the delete, but only after the export.
+	w.usersFirst, w.needsScan, w.chooser = true, true, &writeOvertaker{applyWrite: sync.OnceFunc(applyCreation)}
+	w.runUntilIdle("save a")
+	requireConvergedObjects(t, w, "a.conflict=2")
 }
 
 func TestLateWriteBelowLateDeleteIsNotRecovered(t *testing.T) {
