@@ -24,3 +24,7 @@ With the caller's ids, an append of 300 bytes took 430 to 460 µs instead of 150
 An append of unknown length that ends with a full request is published up to 2 s late, and a series of them up to 12 s. That exceeds the promised 250 ms, and is accepted because a split record is worse.
 
 **Tests.** `TestRootMountWithoutTracingDoesNotSplitAVectoredAppend`, `TestLargeAppendOfUnknownLengthIsNotSplit`, `TestAppendOfSeveralRequestsIsNotSplit`, `TestAppendThatEndsAtBadAddressKeepsItsWrittenBytes`.
+
+**Why no mount can close it.** Without tracing, one `writev` of 512 buffers and two of 256 send the same two requests from the same thread. Only the kernel's count of that thread's calls differs,
+and `/proc/TID/io` has none for io_uring and `io_submit`, and is unreadable for a process that may not dump core. For the remaining callers under Yama that count would work, at one read of `/proc`
+for each append of 256 bytes and a poll before each other writer's append. That was not built. A mount that runs as root is not affected for `write` and `writev`.

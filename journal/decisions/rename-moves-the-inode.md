@@ -32,3 +32,8 @@ The descriptors of the renamed inode were opened under other permissions than th
 if the winner is more private or in another directory. That is too strict: after any losing rename across directories their locks fail with EIO, the renamer's own included.
 It is also incomplete: a reader of the temporary file can still read a private winner after `flock` (a 0600 object in the same directory, or a 0700 directory with a late feed).
 An access check of the descriptor's user against the current path, at each advance, would probably replace both; nobody has tried it.
+
+## Why a linked source loses its descriptors
+
+After the losing rename the name has the object, and the other links must keep the bytes, so there are two inodes. FUSE names only the inode of a descriptor, and one descriptor cannot be both.
+To lock the object through it would leave the other links unlocked; to lock the links would not exclude a program that opens the name. Either breaks P5 for some program, so the lock fails, and a save keeps its bytes as a copy.
