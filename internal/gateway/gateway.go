@@ -75,6 +75,7 @@ func runServices(
 	if err != nil {
 		return err
 	}
+	chunks.EnableExportCache(content.ExportCacheBytes)
 	diskCache := content.NewDiskCache(node.FS(), node.DataDirectory(), config.DiskCacheBytes)
 	contents := content.NewService(client, chunks, config.ContentCacheBytes, diskCache)
 	directories := resolver.New(node)

@@ -147,7 +147,11 @@ func (s *Store) serveStore(ctx context.Context, conn *rpc.Conn, request *storeRe
 	if request.IsEarly {
 		s.early.addFile(request.Ref)
 	}
-	return nil, s.writeLocal(ctx, request.Ref, request.Data, conn.IsLocal())
+	err := s.writeLocal(ctx, request.Ref, request.Data, conn.IsLocal())
+	if !conn.IsLocal() && !s.cache.acceptsChunk(request.Ref, false) {
+		rpc.RecyclePayload(request.Data)
+	}
+	return nil, err
 }
 
 // writeLocal keeps a large chunk in the page cache only on the node that originated it, which is about to export it.
@@ -159,8 +163,9 @@ func (s *Store) writeLocal(ctx context.Context, ref chunkref.Ref, data []byte, i
 		return err
 	}
 	defer s.diskWrites.Release(1)
+	isCached := s.cache.acceptsChunk(ref, isOrigin)
 	// Fault injection buffers writes in unaligned memory.
-	bypassCache := (!isOrigin || s.cache.isEnabled()) && len(data) >= minDirectBytes && !s.node.Config().FaultInjection
+	bypassCache := (!isOrigin || isCached) && len(data) >= minDirectBytes && !s.node.Config().FaultInjection
 	if err := s.files.writeChunk(ref, data, bypassCache); err != nil {
 		code := status.Unavailable
 		if errors.Is(err, syscall.ENOSPC) {
@@ -169,7 +174,9 @@ func (s *Store) writeLocal(ctx context.Context, ref chunkref.Ref, data []byte, i
 		return status.Errorf(code, "write a chunk on node %d: %v", s.node.ID(), err)
 	}
 	s.damaged.Delete(ref)
-	s.cache.addChunk(ref, data)
+	if isCached {
+		s.cache.addChunk(ref, data)
+	}
 	writtenBytes.Add(float64(len(data)))
 	return nil
 }

@@ -10,6 +10,8 @@ import (
 // The zero writeCache keeps none.
 type writeCache struct {
 	capacityBytes int
+	// isForExports limits it to the chunks that this node has originated, and that are no part of a stream.
+	isForExports bool
 
 	mutex  sync.RWMutex
 	chunks map[chunkref.Ref][]byte
@@ -25,12 +27,22 @@ func (s *Store) EnableWriteCache(capacityBytes int) {
 	s.cache.capacityBytes, s.cache.chunks = capacityBytes, map[chunkref.Ref][]byte{}
 }
 
-func (c *writeCache) isEnabled() bool { return c.capacityBytes > 0 }
+// EnableExportCache is EnableWriteCache for a node that reads each chunk that it has originated once, soon afterwards.
+// Full chunks belong to files that would overflow it, so they use the page cache.
+func (s *Store) EnableExportCache(capacityBytes int) {
+	s.EnableWriteCache(capacityBytes)
+	s.cache.isForExports = true
+}
+
+// acceptsChunk reports whether addChunk should follow the write of ref.
+func (c *writeCache) acceptsChunk(ref chunkref.Ref, isOrigin bool) bool {
+	return c.capacityBytes > 0 && (!c.isForExports || isOrigin && ref.Size < chunkref.MaxSize)
+}
 
 func (c *writeCache) addChunk(ref chunkref.Ref, data []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isEnabled() || c.chunks[ref] != nil {
+	if c.chunks[ref] != nil {
 		return
 	}
 	c.chunks[ref], c.order, c.byteCount = data, append(c.order, ref), c.byteCount+getCachedSize(ref)

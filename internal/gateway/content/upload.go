@@ -18,6 +18,8 @@ const (
 	// MaxSmallFileBytes is the largest export that has the budget of small files. Such an export is
 	// also cached, so that its next read needs no GET.
 	MaxSmallFileBytes = 1 << 20
+	// ExportCacheBytes holds the chunks that a gateway receives at 100 MB/s until their export.
+	ExportCacheBytes = 32 << 20
 )
 
 // Upload describes one attempt to write a revision to the bucket.
@@ -196,7 +198,15 @@ func (s *Service) putObject(ctx context.Context, upload *Upload, metadata *bucke
 	}
 	written, err := s.bucket.Put(ctx, upload.Key, metadata, condition, body...)
 	if err == nil && size > 0 && size <= MaxSmallFileBytes {
-		s.cache.Set(objectRange{written, 0, size}, &cachedRange{data: bytes.Join(body, nil)})
+		s.cache.Set(objectRange{written, 0, size}, &cachedRange{data: joinSegments(body, upload.Snapshot.Extents)})
 	}
 	return written, err
+}
+
+// joinSegments returns body, the content of extents, for the cache. It shares the buffer of a whole chunk.
+func joinSegments(body [][]byte, extents model.Extents) []byte {
+	if len(body) == 1 && len(extents) == 1 && extents[0].Chunk != nil && int(extents[0].Chunk.Size) == len(body[0]) {
+		return body[0]
+	}
+	return bytes.Join(body, nil)
 }

@@ -27,7 +27,7 @@ type payloadList struct {
 }
 
 // RecyclePayload lets a later frame use the memory from the start of data to its capacity. data must belong to a
-// response from a Conn that is not local, and nothing may use that response afterwards.
+// message from a Conn that is not local, and nothing may use that message afterwards.
 func RecyclePayload(data []byte) { sparePayloads.addPayload(data) }
 
 func (l *payloadList) addPayload(data []byte) {
