@@ -128,6 +128,8 @@ type SaveRequest struct {
 	// changes. Otherwise the save stands for it only if it keeps none of the overwritten bytes.
 	OverwriteID   uint64
 	OwnsOverwrite bool
+	// PreviousAttributes, if set, limits Mask to the attributes that File still has. See CreatorPriority.
+	PreviousAttributes *model.Attributes
 }
 
 // IsDraftOnly reports whether r changes its staged draft and not the file.
@@ -199,6 +201,9 @@ type SetAttributesRequest struct {
 	SavedRevision model.Revision
 	// Overwrite, if set, makes a new owner, a new group and the added bits of a mode wait for its publication.
 	Overwrite *UnsavedOverwrite
+	// PreviousAttributes is that of SaveRequest. IsCreator says that the host has the handle that has created File.
+	PreviousAttributes *model.Attributes
+	IsCreator          bool
 }
 
 // UnsavedOverwrite describes a handle that has truncated or overwritten revision Base, first at offset RetainedSize.

@@ -1420,8 +1420,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 47
-	o = append(o, 0xdc, 0x0, 0x2f)
+	// array header, size 48
+	o = append(o, 0xdc, 0x0, 0x30)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1582,6 +1582,15 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.OnlyRetains)
 	o = msgp.AppendUint64(o, z.OverwriteID)
 	o = msgp.AppendBool(o, z.OwnsOverwrite)
+	if z.PreviousAttributes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.PreviousAttributes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousAttributes")
+			return
+		}
+	}
 	return
 }
 
@@ -2128,6 +2137,25 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.PreviousAttributes = nil
+		} else {
+			if z.PreviousAttributes == nil {
+				z.PreviousAttributes = new(model.Attributes)
+			}
+			bts, err = z.PreviousAttributes.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PreviousAttributes")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2195,14 +2223,19 @@ func (z *SaveRequest) Msgsize() (s int) {
 		s += z.GuardFiles[za0003].Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	if z.PreviousAttributes == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PreviousAttributes.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -2254,6 +2287,16 @@ func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendUint64(o, z.Overwrite.RetainedSize)
 	}
+	if z.PreviousAttributes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.PreviousAttributes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousAttributes")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsCreator)
 	return
 }
 
@@ -2433,6 +2476,33 @@ func (z *SetAttributesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.PreviousAttributes = nil
+		} else {
+			if z.PreviousAttributes == nil {
+				z.PreviousAttributes = new(model.Attributes)
+			}
+			bts, err = z.PreviousAttributes.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PreviousAttributes")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCreator, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCreator")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2465,6 +2535,12 @@ func (z *SetAttributesRequest) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + z.Overwrite.Base.Msgsize() + msgp.Uint64Size
 	}
+	if z.PreviousAttributes == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PreviousAttributes.Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -107,7 +107,7 @@ func (h *openHandle) setFileAttributes(
 func (s *Session) setAttributes(
 	ctx context.Context, caller Caller, request *protocol.SetAttributesRequest,
 ) (model.Stat, error) {
-	request.User = caller.User
+	request.User, request.IsCreator = caller.User, s.inodes[request.File.Inode].hasCreator()
 	reply, err := mutateAs(ctx, s, caller.Actor, mountrpc.SetAttributes, request, &request.ID)
 	if err == nil && reply.Outcome != protocol.OutcomeApplied { // It has reached a conflict copy instead of the file.
 		return reply.Snapshot.Stat, nil
@@ -188,6 +188,13 @@ func (h *openHandle) setOwnAttributes(
 	ctx context.Context, caller Caller, request *protocol.SetAttributesRequest,
 ) error {
 	s := h.session
+	if h.postponeAttributes(request) {
+		return nil
+	}
+	err := h.sendPostponed(ctx)
+	if err != nil {
+		return err
+	}
 	if h.Copy() != nil {
 		request.File = h.getTarget()
 		_, err := s.setAttributes(ctx, caller, request)

@@ -66,6 +66,8 @@ type openHandle struct {
 	writing writeState
 	saving  saveState
 	reading readState
+
+	postponed postponedAttributes
 }
 
 func (h *openHandle) getStat() model.Stat { return h.Describe(&h.inode.newest) }

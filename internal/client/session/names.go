@@ -62,6 +62,9 @@ func (s *Session) lookupName(
 	if file == nil {
 		return entry, nil
 	}
+	if file.sendPostponedAttributes(ctx) {
+		return s.lookupName(ctx, location, options)
+	}
 	if entry.Stat.ExtraLinkCount > 0 { // A lookup of another name does not change the name that handles lock.
 		location = file.Ref.Location
 	}

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"slices"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
@@ -78,6 +79,8 @@ type openStart struct {
 	// lease is nil unless the open is for writing.
 	lease        *remote.Lease
 	lockSequence uint64
+	// priorityEnd is the postponedAttributes.deadline of a create.
+	priorityEnd time.Duration
 }
 
 func (s *Session) beginOpen(
@@ -213,6 +216,7 @@ func (s *Session) CreateFile(
 		if err != nil {
 			return nil, s.finishCall(caller, err)
 		}
+		start.priorityEnd = clock.Now() + remote.DiscountDrift(protocol.CreatorPriority)
 		reply, err := s.sendCreate(ctx, start, request)
 		if start.lease.CanRetry(err) {
 			continue
@@ -272,6 +276,7 @@ func (s *Session) openCreated(start openStart, reply *protocol.FileReply, option
 	h := s.addHandle(file, handle.Create(reply.Snapshot), start)
 	opened := h.addFile(start, options)
 	s.dirty.add(h)
+	h.postponed.deadline = start.priorityEnd
 	if options.Truncate {
 		h.resize(0, 0, func(uint64, int64) { h.BeginRewrite(stat.Attributes.ModifyTime) })
 	}

@@ -309,6 +309,9 @@ func (h *openHandle) newSaveRequest(options *saveOptions, needsBase bool) *proto
 	if h.saving.hasDraft || options.mode == stageMode {
 		request.DraftID = h.getDraftID()
 	}
+	if h.postponed.mask != 0 {
+		request.PreviousAttributes = new(h.postponed.previous)
+	}
 	request.Stage, request.Provisional = options.mode == stageMode, options.mode == provisionalMode
 	request.MayStayOpen, request.HasExclusiveName = options.mayStayOpen, options.hasExclusiveName
 	if unlock := options.unlock; unlock != nil && unlock.File.Inode == request.File.Inode {

@@ -383,6 +383,7 @@ func (h *openHandle) forgetChanges() {
 	}
 	h.dropSegment()
 	h.stopAppendTimer()
+	h.forgetPostponed()
 	h.authors, h.writing.storedPages, h.writing.hasStores = authors{}, nil, false
 	h.saving.closeFailure = noCloseFailure
 	h.saving.generation++

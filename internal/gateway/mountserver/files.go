@@ -89,6 +89,10 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 }
 
 func (c *call) setAttributes(ctx context.Context, request *protocol.SetAttributesRequest) (*protocol.FileReply, error) {
+	err := c.awaitCreatorPriority(ctx, request)
+	if err != nil {
+		return nil, err
+	}
 	command := &namespace.SetAttributesCommand{Request: *request}
 	c.restrictAttributes(&command.Request.Attributes)
 	change := &mutation{operation: namespace.SetAttributes.ID, command: command}

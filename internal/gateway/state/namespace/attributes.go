@@ -53,6 +53,9 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	if txn.ClusterVersion < 4 || outcome == protocol.OutcomeConflict {
 		request.Overwrite = nil
 	}
+	if request.PreviousAttributes != nil {
+		request.Mask = entry.selectPostponedChanges(request.Mask, request.PreviousAttributes)
+	}
 	entry.updatePendingPermissions(request)
 	entry.recordPermissionChange(txn, request)
 	if request.ClearsPrivileges {

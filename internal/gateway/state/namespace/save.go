@@ -273,6 +273,7 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	entry.settlePendingPermissions(txn, retained, request.OwnsOverwrite, func(pending *PendingPermissions) bool {
 		return pending.Overwrite.ID == request.OverwriteID
 	})
+	entry.preparePostponedChanges(txn, request)
 	request.Mask.Copy(&entry.Stat.Attributes, &request.Attributes)
 	if request.ClearsPrivileges {
 		entry.Stat.Attributes.Mode = model.ClearPrivileges(entry.Stat.Attributes.Mode)
