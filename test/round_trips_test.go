@@ -76,7 +76,7 @@ func (c requestCounts) countRoundTrips() int {
 	count := max(c["mount.lookup"], c["mount.lease_page"]) + max(0, c["HeadObject"]-c["mount.check_early"])
 	for _, name := range []string{
 		"mount.lookup_file", "mount.get_file", "mount.read_directory", "mount.read_extent", "mount.create",
-		"mount.save", "mount.set_lock", "mount.rename", "mount.remove", "mount.remove_with_page", "commands",
+		"mount.save", "mount.set_lock", "mount.rename", "mount.remove", "mount.mutate_with_page", "commands",
 		"resolver.resolve_name", "shard.execute",
 	} {
 		count += c[name]

@@ -100,3 +100,26 @@ func TestScanOfUnverifiedFilesShowsTheirOwnPermissions(t *testing.T) {
 	require.Equal(t, "100 -rw-------\n600 -rw-r--r--",
 		f.hosts[0].runScript("ls -l in | grep ^- | cut -c1-10 | LC_ALL=C sort | uniq -c | sed 's/^ *//'"))
 }
+
+// A distant host gets a page with the reply to each change of a sequence.
+func TestSequenceOfChangesSeesEveryChangeThatHasReturned(t *testing.T) {
+	startDistantGateways(t).runPython(`
+for index in range(6):
+    directory = "%d/" % index
+    os.mkdir(local + directory)
+    for number in range(8):
+        write_file(local + directory + str(number), b"old")
+    if index % 3 == 0:
+        write_file(remote + directory + "other", b"new")
+        require_equal(read_file(local + directory + "other"), b"new")
+    elif index % 3 == 1:
+        os.listdir(local + directory)
+        os.chmod(local + directory + "0", 0o600)
+        os.setxattr(remote + directory + "1", "user.name", b"value")
+        require_equal(os.listxattr(local + directory + "1"), ["user.name"])
+    else:
+        os.listdir(local + directory)
+        os.unlink(local + directory + "0")
+        os.unlink(remote + directory + "1")
+        require_equal([os.path.exists(local + directory + name) for name in "012"], [False, False, True])`)
+}

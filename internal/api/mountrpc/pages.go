@@ -15,8 +15,8 @@ var (
 	LeasePage = rpc.NewMethod[protocol.PageRequest, protocol.Page](751, "mount.lease_page")
 	// ReleasePage keeps a lease from delaying its holder's own change.
 	ReleasePage = rpc.NewMethod[protocol.ReadLease, wire.Empty](752, "mount.release_page")
-	// RemoveWithPage spares the next unlink of `rm -r` its lookup.
-	RemoveWithPage = rpc.NewMethod[protocol.RemovalWithPage, protocol.FileReply](754, "mount.remove_with_page")
+	// MutateWithPage spares the next change of a sequence its lookup.
+	MutateWithPage = rpc.NewMethod[protocol.MutationWithPage, protocol.FileReply](1300, "mount.mutate_with_page")
 	// CheckEarly overlaps the bucket request of an open or a rename with the lookup that precedes it.
 	CheckEarly = rpc.NewMethod[protocol.EarlyCheckRequest, wire.Empty](1140, "mount.check_early")
 	// ReportUsedNames may go to any gateway. It schedules the checks that heal lost events, as Lookup

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple PageRequest PageEntry Page ReadLease RemovalWithPage UsedNames
+//msgp:vartuple PageRequest PageEntry Page ReadLease MutationWithPage UsedNames
 //msgp:replace statemachine.ShardID with:uint32
 
 const (
@@ -75,11 +75,30 @@ type Page struct {
 
 func (r *Page) GetClock() *model.ShardTime { return &r.Clock }
 
-// RemovalWithPage ends the lease Release, removes a name, and then leases the entries that follow it.
-type RemovalWithPage struct {
-	Release ReadLease
-	Removal RemoveRequest
-	Page    PageRequest
+// MutationWithPage ends the lease Release, makes one mutation, and then leases Page. The mutation is in the directory of
+// Page, and is the first of the pointers that is set.
+type MutationWithPage struct {
+	Release    ReadLease
+	Page       PageRequest
+	Removal    *RemoveRequest
+	Attributes *SetAttributesRequest
+	Save       *SaveRequest
+	Rename     *RenameRequest
+}
+
+// GetMutation returns nil if r has none.
+func (r *MutationWithPage) GetMutation() Routed {
+	switch {
+	case r.Removal != nil:
+		return r.Removal
+	case r.Attributes != nil:
+		return r.Attributes
+	case r.Save != nil:
+		return r.Save
+	case r.Rename != nil:
+		return r.Rename
+	}
+	return nil
 }
 
 // UsedNames lists the lookups that a host has answered from pages. A location without a name is a listing.
@@ -89,6 +108,12 @@ type UsedNames struct {
 	IsOverdue bool
 }
 
-func (r *PageRequest) GetShard() statemachine.ShardID     { return r.Shard }
-func (r *ReadLease) GetShard() statemachine.ShardID       { return r.Directory.Home() }
-func (r *RemovalWithPage) GetShard() statemachine.ShardID { return r.Removal.GetShard() }
+func (r *PageRequest) GetShard() statemachine.ShardID { return r.Shard }
+func (r *ReadLease) GetShard() statemachine.ShardID   { return r.Directory.Home() }
+
+func (r *MutationWithPage) GetShard() statemachine.ShardID {
+	if mutation := r.GetMutation(); mutation != nil {
+		return mutation.GetShard()
+	}
+	return r.Page.Shard
+}

@@ -9,6 +9,228 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *MutationWithPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Release.Directory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Release", "Directory")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Release.ID)
+	o, err = z.Page.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Page")
+		return
+	}
+	if z.Removal == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Removal.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Removal")
+			return
+		}
+	}
+	if z.Attributes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Attributes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Attributes")
+			return
+		}
+	}
+	if z.Save == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Save.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Save")
+			return
+		}
+	}
+	if z.Rename == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Rename.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rename")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MutationWithPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Release")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Release.Directory.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Release", "Directory")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Release.ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Release", "ID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Page.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Removal = nil
+		} else {
+			if z.Removal == nil {
+				z.Removal = new(RemoveRequest)
+			}
+			bts, err = z.Removal.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removal")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Attributes = nil
+		} else {
+			if z.Attributes == nil {
+				z.Attributes = new(SetAttributesRequest)
+			}
+			bts, err = z.Attributes.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Attributes")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Save = nil
+		} else {
+			if z.Save == nil {
+				z.Save = new(SaveRequest)
+			}
+			bts, err = z.Save.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Save")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Rename = nil
+		} else {
+			if z.Rename == nil {
+				z.Rename = new(RenameRequest)
+			}
+			bts, err = z.Rename.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rename")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MutationWithPage) Msgsize() (s int) {
+	s = 1 + 1 + z.Release.Directory.Msgsize() + msgp.Uint64Size + z.Page.Msgsize()
+	if z.Removal == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Removal.Msgsize()
+	}
+	if z.Attributes == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Attributes.Msgsize()
+	}
+	if z.Save == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Save.Msgsize()
+	}
+	if z.Rename == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Rename.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 11
@@ -480,109 +702,6 @@ func (z *ReadLease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadLease) Msgsize() (s int) {
 	s = 1 + z.Directory.Msgsize() + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *RemovalWithPage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Release.Directory.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Release", "Directory")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Release.ID)
-	o, err = z.Removal.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Removal")
-		return
-	}
-	o, err = z.Page.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Page")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RemovalWithPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Release")
-			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Release.Directory.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Release", "Directory")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Release.ID, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Release", "ID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Removal.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Removal")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Page.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Page")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RemovalWithPage) Msgsize() (s int) {
-	s = 1 + 1 + z.Release.Directory.Msgsize() + msgp.Uint64Size + z.Removal.Msgsize() + z.Page.Msgsize()
 	return
 }
 

@@ -119,7 +119,7 @@ type FileReply struct {
 	Clock              model.ShardTime
 	// IsEarlyGrant marks a lock whose previous holder's unlock may never commit. See LockRequest.GrantedWaiterID.
 	IsEarlyGrant bool
-	// Page answers RemovalWithPage.Page. It is never stored.
+	// Page answers MutationWithPage.Page. It is never stored.
 	Page *Page
 	// IsNameLost qualifies a lock with OutcomeUnlinked: the inode no longer reserves its name, and the
 	// shard has no record that a file program removed it.

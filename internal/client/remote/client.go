@@ -116,6 +116,7 @@ type Client struct {
 	pages             pageTable
 	pageCalls         errgroup.Group
 	walks             walkTable
+	mutations         mutationSequence
 	usedNames         usedNames
 	queuedChecks      queuedChecks
 	imports           importObservations

@@ -108,7 +108,7 @@ func (c *Client) sendLookup(
 	}
 	c.finishLookup(request.Location, ticket, renewals, reply)
 	if found := reply.Snapshot.Stat.Inode; page != nil && page.request.Shard == found.Home() {
-		c.pages.setPage(found, page)
+		c.keepPage(found, page)
 	}
 	return reply, nil
 }

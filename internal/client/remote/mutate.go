@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -115,10 +116,18 @@ func SendMutation[Request any](ctx context.Context, c *Client, held *Lease,
 		deadline = min(callDeadline, getChangeDeadline(held), guardDeadline)
 	}
 	id.Deadlines = c.clocks.convertTime(deadline, shards)
+	isSequential, largeDirectory := c.mutations.beginMutation()
+	defer c.mutations.endMutation()
+	paged := c.planMutationPage(request, isSequential, largeDirectory)
 	c.releasePages(request)
 	var reply *protocol.FileReply
 	err := c.router.Route(ctx, shards[0], func(conn *rpc.Conn) (err error) {
-		if reply, err = method.Call(ctx, conn, request); err != nil {
+		if paged != nil {
+			reply, err = mountrpc.MutateWithPage.Call(ctx, conn, &paged.request)
+		} else {
+			reply, err = method.Call(ctx, conn, request)
+		}
+		if err != nil {
 			return err
 		}
 		c.clocks.recordReading(reply.Clock)
@@ -145,6 +154,7 @@ func SendMutation[Request any](ctx context.Context, c *Client, held *Lease,
 		c.NoteFencing(held, err)
 		return nil, err
 	}
+	c.keepMutationPage(paged, reply)
 	return reply, nil
 }
 

@@ -69,14 +69,17 @@ func (t *pageTable) recordKind(parent model.InodeID, kind model.Kind) {
 	}
 }
 
-// setPage makes page, which may be nil, the pending call of directory.
-func (t *pageTable) setPage(directory model.InodeID, page *leasedPage) {
-	if page == nil {
-		return
-	}
+// setPage makes page the pending call of directory. It reports false if that has one, or a valid lease: a change by
+// this host could release only one of them, and would wait for the other.
+func (t *pageTable) setPage(directory model.InodeID, page *leasedPage) (isSet bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.useDirectory(directory).pending = page
+	state := t.useDirectory(directory)
+	isSet = state.pending == nil && clock.Now() >= state.expiry
+	if isSet {
+		state.pending = page
+	}
+	return isSet
 }
 
 // takeDirectory ends the scan of directory, and returns its state or nil.
@@ -105,6 +108,14 @@ func (t *pageTable) recordListing(directory model.InodeID) {
 	if state := t.useDirectory(directory); !state.isScanned {
 		state.scanState = scanState{isScanned: true, skipCount: 1, backoff: 1}
 	}
+}
+
+// resumeScan is recordListing after a change by this host. The reply to the next change brings a page in any case.
+func (t *pageTable) resumeScan(directory model.InodeID) {
+	const lookupsPerChange = 3
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.useDirectory(directory).scanState = scanState{isScanned: true, skipCount: lookupsPerChange, backoff: 1}
 }
 
 // awaitFirstPage returns the first entries of directory and the latest grant if their lease is valid. Otherwise
@@ -232,6 +243,14 @@ func (t *pageTable) dropPages(state *pagedDirectory, count int) {
 		t.entryCount -= len(page.reply.Entries)
 	}
 	state.pages = slices.Delete(state.pages, 0, count)
+}
+
+// getLeaseID returns the protocol.PageRequest.LeaseID of the next request.
+func (d *pagedDirectory) getLeaseID() uint64 {
+	if d.grant == nil {
+		return 0
+	}
+	return d.grant.Lease.ID
 }
 
 // getNextName returns the name at which the pages of d end, unless they reach the end of the directory.

@@ -2,7 +2,6 @@ package remote
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -24,8 +23,7 @@ const (
 	prefetchUseTime = 2 * time.Millisecond
 	scanUseTime     = 10 * time.Millisecond
 	// firstPageLength is the limit of a page when nothing predicts how much of it is used.
-	firstPageLength   = 128
-	removalPageLength = 4
+	firstPageLength = 128
 	// verificationTimeout is the further time for which a lookup waits for a page that needs the bucket.
 	verificationTimeout = 2 * time.Second
 	// maxPageCallCount bounds the calls that wait for an unavailable shard.
@@ -126,10 +124,22 @@ func (c *Client) predictHome(location model.Location) (_ statemachine.ShardID, i
 	return model.GetPrefixShard(prefix, c.router.ShardCount()), true
 }
 
-// fetchFirstPage starts the call for the first entries of directory.
+// fetchFirstPage starts the call for the first entries of directory, unless another is running.
 func (c *Client) fetchFirstPage(directory model.InodeID) {
 	request := makePageRequest(model.Location{Directory: directory}, firstPageLength)
-	c.pages.setPage(directory, c.requestPage(request, prefetchUseTime))
+	c.pages.mutex.Lock()
+	defer c.pages.mutex.Unlock()
+	if state := c.pages.useDirectory(directory); state.pending == nil {
+		request.LeaseID = state.getLeaseID()
+		state.pending = c.requestPage(request, prefetchUseTime)
+	}
+}
+
+// keepPage takes over page, which is probably of directory.
+func (c *Client) keepPage(directory model.InodeID, page *leasedPage) {
+	if !c.pages.setPage(directory, page) {
+		c.releaseLease(&pagedDirectory{id: directory, pending: page})
+	}
 }
 
 // lookupInPage returns the reply that the shard would give, or nil. It leaves directories to the shard,
@@ -140,10 +150,10 @@ func (c *Client) lookupInPage(location model.Location, isRead bool) *protocol.Lo
 		return nil
 	}
 	c.prefetchFiles(location.Directory, answer.upcoming)
-	reply, checked := &protocol.LookupReply{}, location
+	// The check of a listing covers its files, and the names that it lacks.
+	reply, checked := &protocol.LookupReply{}, model.Location{Directory: location.Directory}
 	if entry := answer.entry; entry != nil {
 		reply.Found, reply.Snapshot, reply.HasExtents = true, entry.Snapshot, entry.HasExtents
-		checked.Name = "" // The check of a listing covers its files.
 	}
 	c.pages.recordKind(location.Directory, reply.Snapshot.Stat.Kind)
 	if reply.Snapshot.Stat.Kind == model.KindDirectory || !c.recordUsedName(checked) {
@@ -209,30 +219,10 @@ func (c *Client) isNear(directory model.InodeID) bool {
 	return c.roundTrip.isNear(c.router.GetLeader(directory.Home()), clock.Now())
 }
 
-// SendRemoval is Mutate for removal. It expects a program that has listed a directory to remove its next entry too.
-func (c *Client) SendRemoval(
-	ctx context.Context, held *Lease, removal *protocol.RemoveRequest,
-) (*protocol.FileReply, error) {
-	directory := removal.Location.Directory
-	var page *leasedPage
-	if removal.IsDirectory {
-		removed, _, _ := c.directories.Get(removal.Location)
-		c.releasePage(removed.Inode)
-	} else if c.pages.isScanned(directory) {
-		page = c.newPage(makePageRequest(removal.Location, removalPageLength), prefetchUseTime)
-	}
-	if page == nil {
-		return Mutate(ctx, c, held, mountrpc.Remove, removal, &removal.ID)
-	}
-	request := &protocol.RemovalWithPage{Removal: *removal, Page: page.request}
-	request.Release = c.pages.takeDirectory(directory).awaitLease()
-	reply, err := Mutate(ctx, c, held, mountrpc.RemoveWithPage, request, &request.Removal.ID)
-	if err == nil && reply.Page != nil {
-		page.setReply(reply.Page)
-		c.pages.setPage(directory, page)
-		c.pages.recordListing(directory)
-	}
-	return reply, err
+// LacksExtendedAttributes reports whether a page shows that file has none.
+func (c *Client) LacksExtendedAttributes(file model.FileRef) bool {
+	entry := c.findInPages(file.Location, false).entry
+	return entry != nil && entry.Snapshot.Stat.Inode == file.Inode && !entry.Snapshot.Stat.HasExtendedAttributes
 }
 
 func makePageRequest(start model.Location, limit uint32) protocol.PageRequest {
@@ -254,6 +244,10 @@ func (c *Client) releasePages(request any) {
 		c.releasePage(request.File.Location.Directory)
 	case *protocol.RemoveRequest:
 		c.releasePage(request.Location.Directory)
+		if request.IsDirectory {
+			removed, _, _ := c.directories.Get(request.Location)
+			c.releasePage(removed.Inode)
+		}
 	case *protocol.RenameRequest:
 		c.releasePage(request.Source.Directory)
 		c.releasePage(request.Target.Directory)
@@ -262,9 +256,13 @@ func (c *Client) releasePages(request any) {
 
 func (c *Client) releasePage(directory model.InodeID) {
 	state := c.pages.takeDirectory(directory)
-	if state == nil || state.pending == nil && clock.Now() >= state.expiry {
-		return
+	if state != nil && (state.pending != nil || clock.Now() < state.expiry) {
+		c.releaseLease(state)
 	}
+}
+
+// releaseLease ends the lease of state, which is in no table, in the background.
+func (c *Client) releaseLease(state *pagedDirectory) {
 	c.pageCalls.TryGo(func() error {
 		if lease := state.awaitLease(); lease.ID != 0 {
 			_, _ = Call(c.NewCallContext(), c, mountrpc.ReleasePage, &lease) // the lease also ends by itself

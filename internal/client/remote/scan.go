@@ -169,8 +169,6 @@ func (c *Client) requestMissingPage(state *pagedDirectory, name string, page *le
 func (c *Client) requestScanPage(state *pagedDirectory, start string, limit uint32) {
 	request := makePageRequest(model.Location{Directory: state.id, Name: start}, limit)
 	request.Verifies = c.pages.meetsUnverified && limit > 0
-	if state.grant != nil {
-		request.LeaseID = state.grant.Lease.ID
-	}
+	request.LeaseID = state.getLeaseID()
 	state.pending = c.requestPage(request, scanUseTime)
 }

@@ -172,13 +172,15 @@ func (c *Client) requestFirstPageAhead(directory model.InodeID) {
 			c.walks.importTime.Store(int64(clock.Now()))
 		}
 		if page.reply.IsUnlisted {
-			listing := &protocol.ReadDirectoryRequest{Directory: directory, Limit: firstPageLength, AcceptsEmptyPage: true}
-			_, _ = Call(c.NewCallContext(), c, mountrpc.ReadDirectory, listing) // The program's listing reports any error.
+			// The program's own listing reports any error.
+			_, _ = Call(c.NewCallContext(), c, mountrpc.ReadDirectory, &protocol.ReadDirectoryRequest{
+				Directory: directory, Limit: firstPageLength, AcceptsEmptyPage: true,
+			})
 		}
 		return nil
 	})
 	if isStarted {
-		c.pages.setPage(directory, page)
+		c.keepPage(directory, page)
 	}
 }
 

@@ -22,6 +22,9 @@ func (s *Session) GetExtendedAttributes(ref model.FileRef) ([]model.ExtendedAttr
 }
 
 func (s *Session) fetchExtendedAttributes(ctx context.Context, ref model.FileRef) ([]model.ExtendedAttribute, error) {
+	if s.remote.LacksExtendedAttributes(ref) {
+		return nil, nil
+	}
 	reply, err := s.remote.FetchFile(ctx, &protocol.GetFileRequest{File: ref, ExtendedAttributes: true}, false)
 	if err != nil {
 		return nil, err

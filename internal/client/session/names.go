@@ -221,10 +221,7 @@ func (s *Session) removeEntry(ctx context.Context, caller Caller, request *proto
 		return 0, err
 	}
 	request.User = caller.User
-	send := func(ctx context.Context, held *remote.Lease) (*protocol.FileReply, error) {
-		return s.remote.SendRemoval(ctx, held, request)
-	}
-	reply, err := s.sendAs(ctx, caller.Actor, send)
+	reply, err := mutateAs(ctx, s, caller.Actor, mountrpc.Remove, request, &request.ID)
 	if err != nil {
 		return 0, err
 	}

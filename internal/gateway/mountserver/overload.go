@@ -61,7 +61,7 @@ func (s *Server) classifyRequest(request any) (class load.Class, cost time.Durat
 		}
 		return load.ClassHost, mutationCost
 	case *protocol.CreateRequest, *protocol.LinkRequest, *protocol.SetAttributesRequest, *protocol.RemoveRequest,
-		*protocol.RenameRequest, *protocol.RemovalWithPage:
+		*protocol.RenameRequest, *protocol.MutationWithPage:
 		return load.ClassHost, mutationCost
 	}
 	return load.ClassHost, 0

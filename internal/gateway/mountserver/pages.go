@@ -72,11 +72,24 @@ func (c *call) releasePage(_ context.Context, lease *protocol.ReadLease) (*wire.
 	return nil, nil
 }
 
-func (c *call) removeWithPage(ctx context.Context, request *protocol.RemovalWithPage) (*protocol.FileReply, error) {
-	startTime := clock.Now()
-	c.recordLoad(c.identity, &request.Removal)
+func (c *call) mutateWithPage(
+	ctx context.Context, request *protocol.MutationWithPage,
+) (reply *protocol.FileReply, err error) {
+	startTime, mutation := clock.Now(), request.GetMutation()
+	c.recordLoad(c.identity, mutation)
 	_, _ = c.releasePage(ctx, &request.Release)
-	reply, err := c.removeName(ctx, &request.Removal)
+	switch mutation := mutation.(type) {
+	case *protocol.RemoveRequest:
+		reply, err = c.removeName(ctx, mutation)
+	case *protocol.SetAttributesRequest:
+		reply, err = c.setAttributes(ctx, mutation)
+	case *protocol.SaveRequest:
+		reply, err = c.saveFile(ctx, mutation)
+	case *protocol.RenameRequest:
+		reply, err = c.renameEntry(ctx, mutation)
+	default:
+		err = status.Errorf(status.InvalidArgument, "the request has no mutation")
+	}
 	if err != nil || reply.Outcome != protocol.OutcomeApplied {
 		return reply, err
 	}

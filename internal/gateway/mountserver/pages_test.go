@@ -210,8 +210,8 @@ func TestRemovalReleasesOnePageAndLeasesTheNext(t *testing.T) {
 	page := f.leasePage(directory)
 	for _, location := range locations {
 		expected := page.Entries[1:]
-		page = mustCall(f, mountrpc.RemoveWithPage, &protocol.RemovalWithPage{
-			Release: page.Lease, Removal: protocol.RemoveRequest{ID: f.newID(), Location: location},
+		page = mustCall(f, mountrpc.MutateWithPage, &protocol.MutationWithPage{
+			Release: page.Lease, Removal: &protocol.RemoveRequest{ID: f.newID(), Location: location},
 			Page: protocol.PageRequest{Directory: directory, Limit: 10, Duration: statemachine.MaxReadLease},
 		}).Page
 		require.Equal(t, expected, page.Entries)

@@ -112,7 +112,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.Save, (*call).saveFile)
 	handleAtLeader(s, mountrpc.SetAttributes, (*call).setAttributes)
 	handleAtLeader(s, mountrpc.Remove, (*call).removeName)
-	handleAtLeader(s, mountrpc.RemoveWithPage, (*call).removeWithPage)
+	handleAtLeader(s, mountrpc.MutateWithPage, (*call).mutateWithPage)
 	handleAtLeader(s, mountrpc.Rename, (*call).renameEntry)
 	handleAtLeader(s, mountrpc.ReportProgress, (*call).reportProgress)
 	handleAtLeader(s, mountrpc.SetLock, (*call).setLock)

@@ -67,7 +67,10 @@ func (s *visibleState) isCompletedBy(later *visibleState) bool {
 
 // recordEntryChange outdates the pages of the entry's directory, and the offer of a lock on its file.
 func recordEntryChange(txn *statemachine.Txn, entry *Entry) {
-	if txn.RecordChange(statemachine.Scope(entry.location.Directory)); !entry.IsDirectory() {
+	if entry.location.Name != "" { // No page shows the marker.
+		txn.RecordChange(statemachine.Scope(entry.location.Directory))
+	}
+	if !entry.IsDirectory() {
 		txn.RecordChange(GetEntryScope(entry.location))
 	}
 }
