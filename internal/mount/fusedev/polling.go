@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/governor"
@@ -25,11 +26,14 @@ const (
 	pollDuration = 150 * time.Microsecond
 	// The runtime reads the network, and Serve sees its deadline, only when the goroutine waits.
 	maxSleeplessDuration = 2 * time.Millisecond
-	// A poll without a request costs failedPollPenalty of the loop's length, which is at most maxLoopLength. So polling
-	// stops if over one in failedPollPenalty fails, as when the caller needs this core.
+	// A poll without a request costs failedPollPenalty of the loop's length, which is at most maxLoopLength, and a
+	// request that waits for a gateway costs waitPenalty. Polling stops if those outweigh the other requests.
 	failedPollPenalty = 8
+	waitPenalty       = 6
 	maxLoopLength     = 2 * minLoopLength
-	failedPollPause   = 10 * time.Millisecond
+	// The pause after that doubles, until the mount has polled for maxSleeplessDuration at a stretch.
+	minPollPause = 2 * time.Millisecond
+	maxPollPause = time.Second
 )
 
 // loopDetector belongs to the goroutine that reads the device. Its times are on clock.Now.
@@ -40,9 +44,11 @@ type loopDetector struct {
 	lastTime time.Duration
 	// pollStart is 0 unless the device has been polled since the last request.
 	pollStart time.Duration
-	// pauseEnd is when polling may resume after it has failed.
-	pauseEnd time.Duration
-	// sleepTime is when a loop last made the goroutine wait.
+	// pauseEnd is when polling may resume after the last pause, which lasts for pause.
+	pauseEnd, pause time.Duration
+	// isPolling means that each request since sleepTime was found by a poll.
+	isPolling bool
+	// sleepTime is the end of the last wait of the goroutine.
 	sleepTime time.Duration
 }
 
@@ -61,7 +67,7 @@ func (l *loopDetector) recordRequest(request *buffer, byteCount int) {
 	default:
 		l.length /= 2
 	}
-	if l.length >= minLoopLength {
+	if l.length >= minLoopLength && now >= l.pauseEnd {
 		// A second processor would only add a wake-up to each request of a loop.
 		l.governor.ExcludeTime(min(interval, maxLoopInterval))
 	}
@@ -71,24 +77,38 @@ func (l *loopDetector) recordRequest(request *buffer, byteCount int) {
 // shouldPoll follows a read that has found no request, and reports whether to repeat it.
 func (l *loopDetector) shouldPoll(active *activeRequests) bool {
 	if l.length < minLoopLength || l.lastTime < l.pauseEnd {
+		l.isPolling = false
 		return false
 	}
-	if l.pollStart == 0 && l.lastTime-l.sleepTime < maxSleeplessDuration && active.finishRequests() {
+	switch {
+	case l.pollStart != 0 && clock.Now()-l.pollStart < pollDuration:
+		return true
+	case l.pollStart != 0:
+		l.length -= failedPollPenalty
+	case l.isPolling && l.lastTime-l.sleepTime >= maxSleeplessDuration:
+		l.pause = 0
+	case !l.isPolling && hasOneCore(): // The caller cannot run during a poll.
+		l.length = 0
+	case !active.finishRequests():
+		l.length -= waitPenalty
+	default:
 		l.pollStart = clock.Now()
+		if !l.isPolling {
+			l.isPolling, l.sleepTime = true, l.pollStart
+		}
 		return true
 	}
-	now := clock.Now()
-	if l.pollStart != 0 && now-l.pollStart < pollDuration {
-		return true
-	}
-	if l.pollStart != 0 {
-		l.length, l.pollStart = l.length-failedPollPenalty, 0
-	}
+	l.pollStart, l.isPolling = 0, false
 	if l.length < minLoopLength {
-		l.pauseEnd = now + failedPollPause
+		l.pause = min(max(2*l.pause, minPollPause), maxPollPause)
+		l.pauseEnd = clock.Now() + l.pause
 	}
-	l.sleepTime = now
 	return false
+}
+
+func hasOneCore() bool {
+	var cores unix.CPUSet
+	return unix.SchedGetaffinity(0, &cores) == nil && cores.Count() == 1
 }
 
 // finishRequests lets the workers run, and reports false if one is waiting, usually for the network.
