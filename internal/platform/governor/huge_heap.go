@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime/debug"
 	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,9 +23,17 @@ func AdviseHugeHeap() {
 	}
 	// The kernel refuses a mapping that exceeds its memory.
 	byteCount := min(hugeHeapBytes, uint64(system.Totalram)*uint64(system.Unit)/4) //nolint:unconvert // 32-bit types
-	// The runtime neither clears fresh memory nor unmaps any, so the advice outlasts this untouched allocation.
-	_ = unix.Madvise(make([]byte, byteCount), unix.MADV_HUGEPAGE) // A kernel without huge pages refuses it.
+	// The runtime unmaps no memory, so the advice outlasts this allocation. A kernel without huge pages refuses it.
+	_ = unix.Madvise(allocateUntouched(int(byteCount)), unix.MADV_HUGEPAGE)
 	debug.FreeOSMemory()
+}
+
+// allocateUntouched is make without clearing, which would make all of byteCount resident.
+func allocateUntouched(byteCount int) []byte {
+	var builder strings.Builder
+	builder.Grow(byteCount)
+	builder.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(builder.String()), byteCount)
 }
 
 // isAddressSpaceLimited reports whether a mapping can fail although it is never touched, which would end the process.
