@@ -58,7 +58,7 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 	flags.BoolVar(&config.HasHostAffinity, "host-affinity", false, "keep each host in one claim for about 30 actions")
 	flags.BoolVar(&config.PinsHosts, "pin-hosts", false,
 		"run each mount, and the calls of its host, on one core (default true with over 2 mounts per core)")
-	flags.IntVar(&config.PinnedCoreCount, "pinned-cores", 0, "number of cores that pinned hosts share (default 7 in 16)")
+	flags.IntVar(&config.PinnedCoreCount, "pinned-cores", 0, "number of cores that pinned hosts share (default half)")
 	flags.BoolVar(&config.Sparse, "sparse", false, "prepare only the documents that the schedule uses; implied without enough --seed-objects")
 	flags.BoolVar(&config.SkipPreparation, "skip-preparation", false, "do not list the directories first, because an earlier run has")
 	flags.IntVar(&config.GeneratorCount, "generators", 1, "number of processes that share the load, each with its own mounts")

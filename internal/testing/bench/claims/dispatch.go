@@ -36,6 +36,9 @@ type dispatcher struct {
 	core    int
 	batches chan *batch
 	current atomic.Pointer[batch]
+	// A worker also runs the actions that have waited for it. If cores shared these queues, a core that is late would
+	// collect the workers that are admitted, and then run the calls of all hosts.
+	kindQueues [actionKindCount]*kindQueue
 
 	// waitingCount counts the workers that have claimed an action that has not started, or are about to.
 	waitingCount        atomic.Int32
@@ -55,7 +58,7 @@ type batch struct {
 // newDispatcher returns a dispatcher for about rate actions per second.
 func newDispatcher(g *generator, core int, rate float64) *dispatcher {
 	d := &dispatcher{
-		generator: g, core: core, batches: make(chan *batch, maxBatchCount),
+		generator: g, core: core, batches: make(chan *batch, maxBatchCount), kindQueues: newKindQueues(),
 		minCount: minWaitingCount + int32(rate*minLookahead.Seconds()),
 		wakeUps:  make(chan struct{}), isFinished: make(chan struct{}),
 	}
@@ -63,8 +66,29 @@ func newDispatcher(g *generator, core int, rate float64) *dispatcher {
 	if core == anyCore {
 		d.maxCount += spareWaitingCount
 	}
+	g.config.Surge.shareQueue(&d.kindQueues)
 	d.current.Store(d.newBatch(nil))
 	return d
+}
+
+// startSpareWorkers returns once the usual number of workers have their threads, whose creation would delay the first
+// actions.
+func (d *dispatcher) startSpareWorkers(ctx context.Context) {
+	var starts sync.WaitGroup
+	starts.Add(int(2 * d.maxCount))
+	for range 2 * d.maxCount {
+		d.workers.Go(func() {
+			runtime.LockOSThread()
+			d.pinWorker()
+			starts.Done()
+			starts.Wait()
+			runtime.UnlockOSThread() // The runtime keeps the thread, and pinWorker has locked it once more.
+			if d.awaitWakeUp() {
+				d.runWorker(ctx)
+			}
+		})
+	}
+	starts.Wait()
 }
 
 func (d *dispatcher) newBatch(actions []action) *batch {
@@ -113,16 +137,32 @@ func (d *dispatcher) addWorker(ctx context.Context) {
 	select {
 	case d.wakeUps <- struct{}{}:
 	default:
-		d.workers.Go(func() { d.runWorker(ctx) })
+		d.workers.Go(func() {
+			d.pinWorker()
+			d.runWorker(ctx)
+		})
+	}
+}
+
+func (d *dispatcher) pinWorker() {
+	if d.core != anyCore {
+		runtime.LockOSThread() // The thread ends with the worker, and no other goroutine inherits its core.
+		d.results.Problems.AddFailure(bench.SetThreadCores(0, []int{d.core}))
+	}
+}
+
+// awaitWakeUp reports false if the schedule has ended instead.
+func (d *dispatcher) awaitWakeUp() bool {
+	select {
+	case <-d.wakeUps:
+		return true
+	case <-d.isFinished:
+		return false
 	}
 }
 
 func (d *dispatcher) runWorker(ctx context.Context) {
 	defer d.finish()
-	if d.core != anyCore {
-		runtime.LockOSThread() // The thread ends with the worker, and no other goroutine inherits its core.
-		d.results.Problems.AddFailure(bench.SetThreadCores(0, []int{d.core}))
-	}
 	for {
 		next, exists := d.claimAction()
 		if !exists || d.sleepUntil(ctx, next.offset) != nil {
@@ -136,9 +176,7 @@ func (d *dispatcher) runWorker(ctx context.Context) {
 		d.serveAction(ctx, next)
 		if d.waitingCount.Add(1) > d.maxCount {
 			d.waitingCount.Add(-1)
-			select {
-			case <-d.wakeUps:
-			case <-d.isFinished:
+			if !d.awaitWakeUp() {
 				return
 			}
 		}

@@ -1,6 +1,7 @@
 package claims
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -9,6 +10,8 @@ import (
 const (
 	maxRunningFileActions   = 256
 	maxRunningObjectActions = 1024
+	// minPinnedLimit is the least share of a limit that one core gets.
+	minPinnedLimit = 16
 )
 
 // kindQueue holds, in order, the actions of one kind that wait because limit of them are running. maxQueueDelay bounds
@@ -32,6 +35,13 @@ func newKindQueues() (queues [actionKindCount]*kindQueue) {
 		queue.hasWaiting.L, queues[kind] = &queue.mutex, queue
 	}
 	return queues
+}
+
+// divideLimits gives queues the share of one of coreCount cores. Kinds can have the same queue.
+func divideLimits(queues [actionKindCount]*kindQueue, coreCount int) {
+	for _, queue := range slices.Compact(queues[:]) {
+		queue.limit = max(queue.limit/int64(coreCount), minPinnedLimit)
+	}
 }
 
 // admitAction reports whether next may run now. Otherwise a later finishAction returns it.

@@ -9,8 +9,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/bench"
 )
 
-// pinnedShare is the default share of the cores for pinned hosts, and about their share of a run's CPU time.
-const pinnedShare = 7.0 / 16
+// pinnedShare is the default share of the cores for pinned hosts. They use a little less of a run's CPU time.
+const pinnedShare = 1.0 / 2
 
 // pinMounts assigns the mounts to the last of the available cores in turn, if Config.PinsHosts is set.
 // It returns those cores.
@@ -45,12 +45,14 @@ func (g *generator) unpinMounts(pinnedCores []int) {
 	}
 }
 
-// dispatchActions runs the schedule. With cores, the file actions of each host run on the core of its mount.
-func (g *generator) dispatchActions(ctx context.Context, cores []int) {
-	isPinned := func(kind actionKind) bool { return len(cores) > 0 && actionDefinitions[kind].callCount > 0 }
+// isPinned reports whether actions of kind run on the core of their host, if hosts are pinned.
+func isPinned(kind actionKind) bool { return actionDefinitions[kind].callCount > 0 }
+
+// startDispatchers returns one dispatcher for any core, followed by one for each of cores.
+func (g *generator) startDispatchers(ctx context.Context, cores []int) []*dispatcher {
 	var pinnedRate, otherRate float64
 	for kind, rate := range g.config.getRates() {
-		if isPinned(actionKind(kind)) {
+		if len(cores) > 0 && isPinned(actionKind(kind)) {
 			pinnedRate += rate
 		} else {
 			otherRate += rate
@@ -58,11 +60,29 @@ func (g *generator) dispatchActions(ctx context.Context, cores []int) {
 	}
 	dispatchers := []*dispatcher{newDispatcher(g, anyCore, otherRate)}
 	for _, core := range cores {
-		dispatchers = append(dispatchers, newDispatcher(g, core, pinnedRate/float64(len(cores))))
+		pinned := newDispatcher(g, core, pinnedRate/float64(len(cores)))
+		divideLimits(pinned.kindQueues, len(cores))
+		dispatchers = append(dispatchers, pinned)
 	}
+	for _, d := range dispatchers {
+		d.startSpareWorkers(ctx)
+	}
+	return dispatchers
+}
+
+func stopDispatchers(dispatchers []*dispatcher) {
+	for _, d := range dispatchers {
+		d.finish()
+		d.workers.Wait()
+	}
+}
+
+// dispatchActions runs the schedule on the result of startDispatchers.
+func (g *generator) dispatchActions(ctx context.Context, dispatchers []*dispatcher) {
+	coreCount := len(dispatchers) - 1
 	g.runSchedule(ctx, dispatchers, func(next action) int {
-		if isPinned(next.kind) {
-			return 1 + next.hostIndex%len(cores)
+		if coreCount > 0 && isPinned(next.kind) {
+			return 1 + next.hostIndex%coreCount
 		}
 		return 0
 	})

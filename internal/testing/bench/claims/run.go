@@ -45,7 +45,6 @@ type generator struct {
 	history        *history
 	newFiles       [2]fileSet // By the side that created them.
 	racedRanks     sync.Map
-	kindQueues     [actionKindCount]*kindQueue
 	editQueues     editQueues
 	unreadRemovals unreadRemovals
 
@@ -78,8 +77,6 @@ func Run(ctx context.Context, config Config) (*Results, error) {
 
 func runOnHosts(ctx context.Context, config Config, hosts []bench.Host) (*Results, error) {
 	g := &generator{config: config, keys: newKeyspace(&config), hosts: hosts, results: newResults(&config)}
-	g.kindQueues = newKindQueues()
-	config.Surge.shareQueue(&g.kindQueues)
 	info, endpoints := *config.Cluster, config.Cluster.S3Endpoints
 	if len(endpoints) == 0 {
 		endpoints = []string{info.S3Endpoint}
@@ -158,9 +155,12 @@ func (g *generator) applyLoad(ctx context.Context) error {
 	}
 	cores, err := g.pinMounts()
 	defer g.unpinMounts(cores)
-	if err == nil {
-		err = g.waitForStart(ctx)
+	if err != nil {
+		return err
 	}
+	dispatchers := g.startDispatchers(ctx, cores)
+	defer stopDispatchers(dispatchers)
+	err = g.waitForStart(ctx)
 	if err != nil {
 		return err
 	}
@@ -188,7 +188,7 @@ func (g *generator) applyLoad(ctx context.Context) error {
 	if g.config.ProfileDirectory != "" {
 		background.Go(func() { g.results.Problems.AddFailure(g.recordProfiles(ctx)) })
 	}
-	g.dispatchActions(ctx, cores)
+	g.dispatchActions(ctx, dispatchers)
 	g.results.Elapsed, g.results.Usage = max(g.getElapsed(), g.config.Duration), meter.ReadUsage()
 	g.results.BucketRequests = countRequests()
 	background.Wait()
@@ -207,10 +207,10 @@ func (g *generator) recordProfiles(ctx context.Context) error {
 }
 
 // serveAction runs next, unless it must wait in a queue, and then the actions that have waited for its end.
-func (g *generator) serveAction(ctx context.Context, next action) {
-	queue := g.kindQueues[next.kind]
+func (d *dispatcher) serveAction(ctx context.Context, next action) {
+	queue := d.kindQueues[next.kind]
 	for isAdmitted := queue.admitAction(next); isAdmitted; next, isAdmitted = queue.finishAction() {
-		g.serveAdmittedAction(ctx, next)
+		d.serveAdmittedAction(ctx, next)
 	}
 }
 
