@@ -16,11 +16,13 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
-// readCounter returns the sum over the gateways of the metric name, which has no labels.
+// readCounter returns the sum over the running gateways of the metric name, which has no labels.
 func (f *fixture) readCounter(name string) (sum int) {
 	f.t.Helper()
-	for _, gateway := range f.cluster.Info.Gateways {
-		sum += f.readGatewayCounter(gateway.DebugAddress, name)
+	for index, gateway := range f.cluster.Info.Gateways {
+		if f.cluster.Gateways[index].IsRunning() {
+			sum += f.readGatewayCounter(gateway.DebugAddress, name)
+		}
 	}
 	return sum
 }
@@ -76,6 +78,23 @@ func (f *fixture) importFromEvents(keyCount int, write func()) {
 	write()
 	f.waitForQueuedEvents(0)
 	require.Equal(f.t, expectedCount, f.readCounter("duplexfs_unverified_imports_total"))
+}
+
+// createUnverifiedKeys calls write with a new suffix for its keys until keyCount are imported without a request, and
+// returns that suffix. A scan or a new leader can import some with requests.
+func (f *fixture) createUnverifiedKeys(keyCount int, write func(suffix string)) (suffix string) {
+	f.t.Helper()
+	f.waitUntil(func() error {
+		previousCount := f.readCounter("duplexfs_unverified_imports_total")
+		suffix = fmt.Sprint(time.Now().UnixNano())
+		write(suffix)
+		f.waitForQueuedEvents(0)
+		if count := f.readCounter("duplexfs_unverified_imports_total") - previousCount; count != keyCount {
+			return fmt.Errorf("%d keys were imported from their events, expected %d", count, keyCount)
+		}
+		return nil
+	})
+	return suffix
 }
 
 // putOverPrivateVersion writes key twice. The first version is private, and its event is lost.
@@ -167,15 +186,17 @@ func TestLateEventOfAPrivateVersionVerifiesItsUnusedKey(t *testing.T) {
 	f := startMinimalCluster(t)
 	postEvent := f.startWebhook("--eager-import-rate=0", "--scan-rate=1")
 	f.keepDirectoryListed()
-	f.waitForImportsFromEvents("")
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
-	f.putObjectWithUserMetadata("doc", "first", privateFileMetadata)
-	lateEvent := f.formatEvent("ObjectCreated:Put", "doc")
-	f.setStoreFaults(control.Faults{})
-	f.importFromEvents(1, func() { f.putObject("doc", "second") })
+	var lateEvent string
+	key := "doc" + f.createUnverifiedKeys(1, func(suffix string) {
+		f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+		f.putObjectWithUserMetadata("doc"+suffix, "first", privateFileMetadata)
+		lateEvent = f.formatEvent("ObjectCreated:Put", "doc"+suffix)
+		f.setStoreFaults(control.Faults{})
+		f.putObject("doc"+suffix, "second")
+	})
 	postEvent(lateEvent)
 	f.deleteNoncurrentVersions()
-	f.requirePermissions(map[string]string{"doc": "1001:1001 600"})
+	f.requirePermissions(map[string]string{key: "1001:1001 600"})
 }
 
 func TestRecoveryKeepsThePermissionsOfUnusedKeys(t *testing.T) {
@@ -183,23 +204,23 @@ func TestRecoveryKeepsThePermissionsOfUnusedKeys(t *testing.T) {
 	f := startPrivateCluster(t, devcluster.Config{
 		Gateways: 3, Stores: 1, Hosts: 1, GatewayArgs: []string{"--eager-import-rate=0", "--scan-rate=1"},
 	})
+	f.runTool("node", "wait")
+	f.cluster.Gateways[1].Stop() // From now on each commit reaches the survivor.
 	f.hosts[0].runScript("mkdir -m 750 in")
 	f.runTool("sync", f.directory)
-	f.waitForImportsFromEvents("in/")
-	f.importFromEvents(2, func() {
-		f.putObject("in/plain", "body")
-		f.putOverPrivateVersion("in/private")
+	suffix := f.createUnverifiedKeys(2, func(suffix string) {
+		f.putObject("in/plain"+suffix, "body")
+		f.putOverPrivateVersion("in/private" + suffix)
 	})
+	plain, private := "in/plain"+suffix, "in/private"+suffix
 	// The wider marker waits for the verification of both keys.
 	f.applyToGateways(control.Rule{
 		Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "in/p",
 	})
 	f.hosts[0].runScript("chmod 755 in")
-	f.runTool("node", "wait") // The survivor must have the entries.
-	f.cluster.Gateways[1].Kill()
 	f.cluster.Gateways[2].Kill()
 	f.setStoreFaults(control.Faults{})
 	f.runTool("recover", "--lost", "2,3")
-	f.waitForOutput(f.hosts[0], "cat in/plain", "body")
-	f.requirePermissions(map[string]string{"in/plain": "0:0 640", "in/private": "1001:1001 600"})
+	f.waitForOutput(f.hosts[0], "cat "+plain, "body")
+	f.requirePermissions(map[string]string{plain: "0:0 640", private: "1001:1001 600"})
 }

@@ -121,6 +121,9 @@ func (h *openHandle) use(ctx context.Context, caller Caller) error {
 	}
 	sequence := s.lockSequence
 	err = h.advanceToNewest(ctx, advance)
+	if err == nil { // If the lease has expired meanwhile, h has kept its revision, or has one from after its lock.
+		err = h.checkReadable(ctx)
+	}
 	if err == nil && h.MayBeGuardedBy(&h.inode.newest, advance) {
 		err = errUnknownGuards
 	}
@@ -184,9 +187,6 @@ func (h *openHandle) advanceToNewest(ctx context.Context, advance handle.Advance
 	}
 	if err == nil && checksBucket {
 		err = s.awaitExport(ctx, h.inode.Ref)
-	}
-	if err == nil && h.State() == handle.Failed { // The lease has expired meanwhile, so h has kept its old revision.
-		return h.Failure()
 	}
 	return err
 }
