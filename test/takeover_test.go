@@ -189,6 +189,23 @@ func TestRefusedTakeoverLeavesTheMountRunning(t *testing.T) {
 	f.waitForTree(tree{"doc": "unsaved"})
 }
 
+func TestSuccessorDoesNotUseTheMountThatItTakesOver(t *testing.T) {
+	f := startTakeoverCluster(t)
+	mount, wrapperPath := f.cluster.Hosts[0], filepath.Join(t.TempDir(), "wrapper")
+	startAfter := func(script string) error {
+		content := fmt.Sprintf("#!/bin/bash\nd=%s; %s; exec %s \"$@\"\n", f.hosts[0].directory, script, f.cluster.Config.Binary)
+		// A fork of this process that held the file open for writing would make its execution fail.
+		require.NoError(t, exec.Command("bash", "-c", `printf %s "$1" > $0; chmod +x $0`, wrapperPath, content).Run())
+		mount.Binary = wrapperPath
+		return mount.TakeOver(t.Context())
+	}
+	require.ErrorContains(t, startAfter("cd $d"), "the working directory must not be on the mount")
+	require.ErrorContains(t, startAfter("exec > $d/output"), "standard output must not be on the mount")
+	require.NoError(t, startAfter("exec 9> $d/doc; flock 9"))
+	f.hosts[1].runScript("flock doc true")
+	f.hosts[0].writeFile("doc", "content")
+}
+
 func TestOtherUserCannotTakeOver(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startTakeoverCluster(t)

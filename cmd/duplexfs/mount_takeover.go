@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/pem"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"syscall"
@@ -111,6 +114,12 @@ func (p *mountProcess) takeOver(ctx context.Context, directory string) (*takeove
 		fmt.Errorf("the --timeout of %v has passed", p.options.client.Timeout))
 	defer cancel()
 	directory, device, err := fusedev.FindMount(directory)
+	if err == nil {
+		err = fusedev.LeaveMount(device, map[string]string{
+			"--tls-dir": p.options.tlsDirectory, "--log-file": p.options.logPath,
+			"--pid-file": filepath.Dir(cmp.Or(p.options.pidPath, "/")),
+		})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -122,6 +131,7 @@ func (p *mountProcess) takeOver(ctx context.Context, directory string) (*takeove
 	if err != nil {
 		return nil, err
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // A collection would lengthen the pause.
 	var resume func()
 	checkOffer := func(offer *takeover.Offer) error { return p.checkOffer(ctx, offer) }
 	err = predecessor.TakeOver(ctx, checkOffer, func(state objectgraph.Graph) (err error) {

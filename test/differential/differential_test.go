@@ -42,6 +42,7 @@ func TestUnrestrictedProgramsKeepTheInvariants(t *testing.T) { runRandomPrograms
 
 func runRandomPrograms(t *testing.T, isUnrestricted bool) {
 	cluster := startCluster(t)
+	startTakeovers(t, cluster)
 	var startedCount, callCount, differenceCount atomic.Uint64
 	t.Cleanup(func() {
 		t.Logf("%d calls passed, %d with a predicted difference", callCount.Load(), differenceCount.Load())

@@ -61,7 +61,7 @@ func (m *stateMachine) Apply(state kv.Txn, position replication.Position, comman
 
 func (m *stateMachine) runEncodedCommand(state kv.Txn, position replication.Position, command []byte) *applyResult {
 	if command[0] > version.Cluster { // This node was rolled back while the upgrade was being finalized.
-		panic(fmt.Sprintf("a command has cluster version %d, and this build has version %d", command[0], version.Cluster))
+		panic(fmt.Sprintf("a command has cluster version %d, and this build has %d", command[0], version.Cluster))
 	}
 	id := statemachine.OperationID(binary.BigEndian.Uint16(command[1:]))
 	result := &applyResult{txn: m.config.Registry.NewTxn(state, statemachine.LogPosition{

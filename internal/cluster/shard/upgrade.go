@@ -45,8 +45,8 @@ func (n *Node) listHosts() (hosts []HostOverview) {
 // sortHosts orders hosts by version and name, and removes repetitions.
 func sortHosts(hosts []HostOverview) []HostOverview {
 	slices.SortFunc(hosts, func(a, b HostOverview) int {
-		return cmp.Or(cmp.Compare(a.ClusterVersion, b.ClusterVersion), cmp.Compare(a.SoftwareVersion, b.SoftwareVersion),
-			cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(a.ClusterVersion, b.ClusterVersion),
+			cmp.Compare(a.SoftwareVersion, b.SoftwareVersion), cmp.Compare(a.Name, b.Name))
 	})
 	return slices.Compact(hosts)
 }
@@ -56,8 +56,8 @@ func (o *Overview) GetCommonVersion() int {
 	if len(o.Nodes) == 0 {
 		return 0
 	}
-	oldest := slices.MinFunc(o.Nodes, func(a, b NodeOverview) int { return cmp.Compare(a.ClusterVersion, b.ClusterVersion) })
-	return oldest.ClusterVersion
+	compareVersions := func(a, b NodeOverview) int { return cmp.Compare(a.ClusterVersion, b.ClusterVersion) }
+	return slices.MinFunc(o.Nodes, compareVersions).ClusterVersion
 }
 
 // FormatClusterVersion returns the version in which the cluster acts, and the next step of an upgrade.
@@ -114,7 +114,8 @@ func (o *Overview) checkEqualVersions() (newest int, _ error) {
 				"gateway %d does not report its version: start it, or remove it with duplexfs node remove", node.ID)
 		case node.ClusterVersion < newest:
 			return 0, status.Errorf(status.InvalidArgument,
-				"gateway %d has cluster version %d, and another has %d: upgrade it first", node.ID, node.ClusterVersion, newest)
+				"gateway %d has cluster version %d, and another has %d: upgrade it first",
+				node.ID, node.ClusterVersion, newest)
 		}
 	}
 	return newest, nil

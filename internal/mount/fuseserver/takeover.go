@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -113,13 +114,15 @@ func (m *Mount) transferState(
 	if err != nil {
 		return err
 	}
+	previousPercent := debug.SetGCPercent(-1) // A collection would lengthen the pause.
+	defer resumeAfterFailure(func() { debug.SetGCPercent(previousPercent) })
 	graph, unlock, err := takeoverSchema.Encode(state)
 	defer resumeAfterFailure(unlock)
 	if err == nil {
 		err = transfer(graph, s.remote.GetLease().GetDuration()/transfersPerLease)
 	}
 	if err == nil {
-		slog.Info("the state was transferred", "bytes", len(graph.Data), "nodes", len(s.nodes),
+		slog.Info("the state was transferred", "bytes", graph.CountBytes(), "nodes", len(s.nodes),
 			"open_files", len(s.descriptions), "drain", drainTime, "pause", clock.Now()-startTime)
 	}
 	return err

@@ -88,7 +88,7 @@ func newConn(socket *net.UnixConn) (*conn, error) {
 	switch {
 	case err != nil:
 	case int(peer.Uid) != os.Geteuid():
-		err = fmt.Errorf("process %d belongs to user %d, and this one to user %d: a takeover must run as the mount's user",
+		err = fmt.Errorf("process %d belongs to user %d, and this one to user %d: run a takeover as the mount's user",
 			peer.Pid, peer.Uid, os.Geteuid())
 	case peer.Pid == 0:
 		err = errors.New("the other process is in another PID namespace")

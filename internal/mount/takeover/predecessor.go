@@ -108,7 +108,7 @@ func (c *conn) transferState(state objectgraph.Graph, timeout time.Duration) (er
 		}
 		file.Close()
 	}()
-	_, err = file.Write(state.Data)
+	err = state.WriteParts(file)
 	failpoint.KillAt(failpoint.TakeoverSuspended)
 	for batch := range slices.Chunk(state.Descriptors, maxDescriptorCount) {
 		if err == nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"strings"
@@ -63,7 +64,10 @@ func (p *Predecessor) TakeOver(
 	}
 	defer file.Close()
 	failpoint.KillAt(failpoint.TakeoverReceived)
-	state.Data, err = readState(file)
+	err = state.ReadParts(io.NewSectionReader(file, 0, math.MaxInt64))
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errors.New("the mount has stopped waiting for this process")
+	}
 	if err == nil {
 		err = restore(state)
 	}
@@ -108,19 +112,6 @@ func (p *Predecessor) requestState(checkOffer func(*Offer) error) (state objectg
 		err = busyErr
 	}
 	return state, nil, err
-}
-
-func readState(file *os.File) ([]byte, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, info.Size())
-	_, err = file.ReadAt(data, 0)
-	if len(data) == 0 || errors.Is(err, io.EOF) {
-		err = errors.New("the mount has stopped waiting for this process")
-	}
-	return data, err
 }
 
 // hasDiedSuspended follows a failure of the wait for the commit. file has the state.

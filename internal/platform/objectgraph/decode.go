@@ -24,10 +24,10 @@ type object struct {
 }
 
 type decoder struct {
-	schema      *Schema
-	descriptors []int
-	names       []string
-	objects     []object
+	Graph
+	schema  *Schema
+	names   []string
+	objects []object
 	// reached has the index of each object with a pointer.
 	reached []int
 	// rest is the unread input.
@@ -43,9 +43,9 @@ func (s *Schema) Decode(graph Graph, root any) (err error) {
 			err = fmt.Errorf("decode: %v", cause)
 		}
 	}()
-	d := &decoder{schema: s, descriptors: graph.Descriptors, rest: graph.Data, reached: []int{0}}
+	d := &decoder{Graph: graph, schema: s, rest: graph.Parts[namesPart], reached: []int{0}}
 	d.decodeValue(reflect.ValueOf(&d.names).Elem())
-	for len(d.rest) > 0 {
+	for d.rest = graph.Parts[objectsPart]; len(d.rest) > 0; {
 		d.objects = append(d.objects, object{data: d.rest})
 		d.skipValue()
 	}
@@ -100,7 +100,7 @@ func (d *decoder) decodeValue(target reflect.Value) {
 	case kind == reflect.Pointer:
 		d.decodePointer(target)
 	case kind == reflect.Slice && target.Type().Elem().Kind() == reflect.Uint8:
-		target.SetBytes(bytes.Clone(readValue(d, msgp.ReadBytesZC)))
+		target.SetBytes(d.decodeBytes())
 	case kind == reflect.Slice, kind == reflect.Array:
 		length := int(readValue(d, msgp.ReadArrayHeaderBytes))
 		if kind == reflect.Slice {
@@ -114,6 +114,13 @@ func (d *decoder) decodeValue(target reflect.Value) {
 	default:
 		target.Set(reflect.ValueOf(d.decodeError()))
 	}
+}
+
+func (d *decoder) decodeBytes() []byte {
+	if msgp.NextType(d.rest) == msgp.BinType {
+		return bytes.Clone(readValue(d, msgp.ReadBytesZC))
+	}
+	return d.Parts[readValue(d, msgp.ReadIntBytes)]
 }
 
 func (d *decoder) decodePointer(target reflect.Value) {
@@ -194,7 +201,7 @@ func (d *decoder) decodeField(parent reflect.Value, decoded *field) {
 	case decoded != nil && decoded.rule == ruleDescriptor:
 		descriptor := readValue(d, msgp.ReadIntBytes)
 		if descriptor >= 0 {
-			descriptor = d.descriptors[descriptor]
+			descriptor = d.Descriptors[descriptor]
 		}
 		decoded.locate(parent).SetInt(int64(descriptor))
 	default:

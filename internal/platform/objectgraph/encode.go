@@ -22,13 +22,6 @@ var ErrBusy = errors.New("work is in progress")
 // map16Prefix starts a MessagePack map whose length is the next two bytes.
 const map16Prefix = 0xde
 
-// Graph is the encoding of a root and of all that it refers to.
-type Graph struct {
-	Data []byte
-	// Descriptors has the values of the fields with the rule descriptor. Data has their indexes.
-	Descriptors []int
-}
-
 type objectKey struct {
 	address     unsafe.Pointer
 	pointerType reflect.Type
@@ -37,6 +30,8 @@ type objectKey struct {
 type encoder struct {
 	Graph
 	schema *Schema
+	// data becomes the objectsPart.
+	data []byte
 	// objects has each pointer that was met, at its index in indexByObject.
 	objects       []reflect.Value
 	indexByObject map[objectKey]int
@@ -50,15 +45,19 @@ type encoder struct {
 // must call even after an error, so the graph remains current until then.
 func (s *Schema) Encode(root any) (graph Graph, unlock func(), err error) {
 	e := &encoder{schema: s, indexByObject: map[objectKey]int{}, indexByName: map[string]int{}}
+	e.Parts = make([][]byte, firstBytesPart)
 	e.addObject(reflect.ValueOf(root))
 	for index := 0; index < len(e.objects) && e.err == nil; index++ {
+		if cap(e.data)-len(e.data) < bufferBytes { // append would grow it by only a quarter.
+			e.data = slices.Grow(e.data, len(e.data)+bufferBytes)
+		}
 		e.appendValue(e.objects[index].Elem())
 	}
 	header := msgp.AppendArrayHeader(nil, uint32(len(e.names)))
 	for _, name := range e.names {
 		header = msgp.AppendString(header, name)
 	}
-	e.Data = slices.Insert(e.Data, 0, header...)
+	e.Parts[namesPart], e.Parts[objectsPart] = header, e.data
 	return e.Graph, func() {
 		for _, mutex := range e.mutexes {
 			mutex.Unlock()
@@ -81,25 +80,25 @@ func (e *encoder) addObject(pointer reflect.Value) int {
 func (e *encoder) appendValue(value reflect.Value) {
 	switch kind := value.Kind(); {
 	case kind == reflect.Bool:
-		e.Data = msgp.AppendBool(e.Data, value.Bool())
+		e.data = msgp.AppendBool(e.data, value.Bool())
 	case value.CanInt():
-		e.Data = msgp.AppendInt64(e.Data, value.Int())
+		e.data = msgp.AppendInt64(e.data, value.Int())
 	case value.CanUint():
-		e.Data = msgp.AppendUint64(e.Data, value.Uint())
+		e.data = msgp.AppendUint64(e.data, value.Uint())
 	case value.CanFloat():
-		e.Data = msgp.AppendFloat64(e.Data, value.Float())
+		e.data = msgp.AppendFloat64(e.data, value.Float())
 	case kind == reflect.String:
-		e.Data = msgp.AppendString(e.Data, value.String())
+		e.data = msgp.AppendString(e.data, value.String())
 	case kind == reflect.Struct:
 		e.appendStruct(value)
 	case kind != reflect.Array && value.IsNil():
-		e.Data = msgp.AppendNil(e.Data)
+		e.data = msgp.AppendNil(e.data)
 	case kind == reflect.Pointer:
-		e.Data = msgp.AppendInt(e.Data, e.addObject(value))
+		e.data = msgp.AppendInt(e.data, e.addObject(value))
 	case kind == reflect.Slice && value.Type().Elem().Kind() == reflect.Uint8:
-		e.Data = msgp.AppendBytes(e.Data, value.Bytes())
+		e.appendBytes(value.Bytes())
 	case kind == reflect.Slice, kind == reflect.Array:
-		e.Data = msgp.AppendArrayHeader(e.Data, uint32(value.Len()))
+		e.data = msgp.AppendArrayHeader(e.data, uint32(value.Len()))
 		for index := range value.Len() {
 			e.appendValue(value.Index(index))
 		}
@@ -112,8 +111,17 @@ func (e *encoder) appendValue(value reflect.Value) {
 	}
 }
 
+// appendBytes appends content, or the index of its part.
+func (e *encoder) appendBytes(content []byte) {
+	if len(content) < minPartBytes {
+		e.data = msgp.AppendBytes(e.data, content)
+	} else {
+		e.data, e.Parts = msgp.AppendInt(e.data, len(e.Parts)), append(e.Parts, content)
+	}
+}
+
 func (e *encoder) appendMap(value reflect.Value) {
-	e.Data = msgp.AppendMapHeader(e.Data, uint32(value.Len()))
+	e.data = msgp.AppendMapHeader(e.data, uint32(value.Len()))
 	key, element := reflect.New(value.Type().Key()).Elem(), reflect.New(value.Type().Elem()).Elem()
 	for iterator := value.MapRange(); iterator.Next(); {
 		key.SetIterKey(iterator)
@@ -131,8 +139,8 @@ func (e *encoder) appendError(err error) {
 			sentinelName = name
 		}
 	}
-	e.Data = msgp.AppendString(msgp.AppendArrayHeader(e.Data, 3), err.Error())
-	e.Data = msgp.AppendString(msgp.AppendUint64(e.Data, uint64(status.GetCode(err))), sentinelName)
+	e.data = msgp.AppendString(msgp.AppendArrayHeader(e.data, 3), err.Error())
+	e.data = msgp.AppendString(msgp.AppendUint64(e.data, uint64(status.GetCode(err))), sentinelName)
 }
 
 func (e *encoder) appendStruct(value reflect.Value) {
@@ -142,9 +150,9 @@ func (e *encoder) appendStruct(value reflect.Value) {
 	case value.Type() != uniqueStringType:
 		e.appendFields(value, e.schema.getLayout(value.Type()))
 	case value.IsZero():
-		e.Data = msgp.AppendNil(e.Data)
+		e.data = msgp.AppendNil(e.data)
 	default:
-		e.Data = msgp.AppendString(e.Data, value.Interface().(unique.Handle[string]).Value())
+		e.data = msgp.AppendString(e.data, value.Interface().(unique.Handle[string]).Value())
 	}
 }
 
@@ -154,8 +162,8 @@ func (e *encoder) appendFields(value reflect.Value, declaration *layout) {
 			e.lockMutex((*sync.Mutex)(declaration.fields[index].getAddress(value)), declaration)
 		}
 	}
-	headerOffset, count := len(e.Data), uint16(0)
-	e.Data = append(e.Data, map16Prefix, 0, 0)
+	headerOffset, count := len(e.data), uint16(0)
+	e.data = append(e.data, map16Prefix, 0, 0)
 	for index := 0; index < len(declaration.fields) && e.err == nil; index++ {
 		next := &declaration.fields[index]
 		switch {
@@ -174,7 +182,7 @@ func (e *encoder) appendFields(value reflect.Value, declaration *layout) {
 			e.err = fmt.Errorf("%w: %s.%s is set", ErrBusy, declaration.name, next.Name)
 		}
 	}
-	binary.BigEndian.PutUint16(e.Data[headerOffset+1:], count)
+	binary.BigEndian.PutUint16(e.data[headerOffset+1:], count)
 }
 
 // lockMutex does not wait, because the holder of mutex can be waiting for one that the encoder or its caller has.
@@ -189,7 +197,7 @@ func (e *encoder) lockMutex(mutex *sync.Mutex, owner *layout) {
 // appendKey appends the name's index for a declared field, and the complement of its own index for that of a tuple.
 func (e *encoder) appendKey(declaration *layout, index int) {
 	if declaration.isTuple {
-		e.Data = msgp.AppendInt(e.Data, ^index)
+		e.data = msgp.AppendInt(e.data, ^index)
 		return
 	}
 	name := declaration.fields[index].Name
@@ -198,15 +206,15 @@ func (e *encoder) appendKey(declaration *layout, index int) {
 		nameIndex = len(e.names)
 		e.indexByName[name], e.names = nameIndex, append(e.names, name)
 	}
-	e.Data = msgp.AppendInt(e.Data, nameIndex)
+	e.data = msgp.AppendInt(e.data, nameIndex)
 }
 
 func (e *encoder) appendDescriptor(descriptor int) {
 	if descriptor < 0 {
-		e.Data = msgp.AppendInt(e.Data, -1)
+		e.data = msgp.AppendInt(e.data, -1)
 		return
 	}
-	e.Data, e.Descriptors = msgp.AppendInt(e.Data, len(e.Descriptors)), append(e.Descriptors, descriptor)
+	e.data, e.Descriptors = msgp.AppendInt(e.data, len(e.Descriptors)), append(e.Descriptors, descriptor)
 }
 
 var zeroBytes [1024]byte

@@ -1,6 +1,7 @@
 package objectgraph
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
@@ -43,10 +44,13 @@ func copyGraph(t *testing.T, from, to *Schema, source, target any) error {
 	graph, unlock, err := from.Encode(source)
 	unlock()
 	require.NoError(t, err)
-	for index := range graph.Descriptors {
-		graph.Descriptors[index] += 100
+	var file bytes.Buffer
+	var received Graph
+	require.NoError(t, errors.Join(graph.WriteParts(&file), received.ReadParts(&file)))
+	for _, descriptor := range graph.Descriptors {
+		received.Descriptors = append(received.Descriptors, descriptor+100)
 	}
-	return to.Decode(graph, target)
+	return to.Decode(received, target)
 }
 
 func TestCopyKeepsValuesIdentityAndDroppedFields(t *testing.T) {
@@ -57,6 +61,7 @@ func TestCopyKeepsValuesIdentityAndDroppedFields(t *testing.T) {
 	root.neighbours = map[*vertex][]int{leaf: {1, -2}}
 	root.next.Store(leaf)
 	leaf.next.Store(root)
+	leaf.data = bytes.Repeat([]byte("long"), minPartBytes)
 	copied := &vertex{cache: func() string { return "own" }}
 	require.NoError(t, copyGraph(t, schema, schema, root, copied))
 
@@ -65,7 +70,8 @@ func TestCopyKeepsValuesIdentityAndDroppedFields(t *testing.T) {
 	require.Same(t, copied, copiedLeaf.next.Load())
 	require.Equal(t, []int{1, -2}, copied.neighbours[copiedLeaf])
 	require.Equal(t, []any{"root", "own", 100, -1}, []any{copied.name.Value(), copied.cache(), copied.file, copiedLeaf.file})
-	require.True(t, copied.data != nil && copiedLeaf.data == nil && copiedLeaf.neighbours != nil)
+	require.True(t, copied.data != nil && copiedLeaf.neighbours != nil)
+	require.Equal(t, leaf.data, copiedLeaf.data)
 	require.EqualError(t, copiedLeaf.failure, "save: sentinel")
 	require.True(t, errors.Is(copiedLeaf.failure, errSentinel) && status.Is(copiedLeaf.failure, status.Fenced))
 }

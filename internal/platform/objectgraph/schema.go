@@ -169,7 +169,8 @@ func (c *checker) addProblem(format string, arguments ...any) {
 // checkType checks t, which is part of the field owner.
 func (c *checker) checkType(t reflect.Type, owner string) {
 	switch kind := t.Kind(); {
-	case t == errorType, t == uniqueStringType, kind <= reflect.Float64 && kind != reflect.Uintptr, kind == reflect.String:
+	case t == errorType, t == uniqueStringType:
+	case kind <= reflect.Float64 && kind != reflect.Uintptr, kind == reflect.String:
 	case isAtomic(t):
 		c.checkType(loadAtomic(reflect.New(t).Elem()).Type(), owner)
 	case kind == reflect.Map:

@@ -70,7 +70,8 @@ func readHello(source io.Reader, clientRole pki.Role) (received hello, _ error) 
 		received.peer.Release = string(payload[2:min(len(payload), 2+min(int(payload[1]), maxReleaseBytes))])
 	}
 	oldest := max(received.oldestVersion, getOldestVersion(clientRole))
-	if header.kind != kindHello && header.kind != kindStream || min(received.peer.ClusterVersion, version.Cluster) < oldest {
+	isHello := header.kind == kindHello || header.kind == kindStream
+	if !isHello || min(received.peer.ClusterVersion, version.Cluster) < oldest {
 		return received, status.Errorf(status.Unsupported,
 			"cluster version %d cannot connect to cluster version %d: both ends need at least version %d",
 			header.method, version.Cluster, oldest)

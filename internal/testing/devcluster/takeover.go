@@ -39,7 +39,8 @@ func (p *Process) TakeOver(ctx context.Context, extraArgs ...string) error {
 		}
 		select {
 		case <-next.exited:
-			return fmt.Errorf("the takeover of %s has ended with %v: %s", p.Name, next.command.ProcessState, p.ReadLogTail(3))
+			return fmt.Errorf("the takeover of %s has ended with %v: %s",
+				p.Name, next.command.ProcessState, p.ReadLogTail(3))
 		case <-time.After(pollInterval):
 		}
 	}

@@ -1,0 +1,25 @@
+# Rolling upgrades
+
+**Problem.** Processes of different cluster versions refused each other, and a new build stamped its version on the log at once.
+So an upgrade stopped the cluster, and had no rollback. Only the tolerant encoding and `Txn.ClusterVersion` existed.
+
+## Design
+
+The topology has the version in which the cluster acts. A build has its own version and the previous one, and stamps commands and log batches
+with the previous one until it sees its own in the topology. A hello carries the oldest version that its sender accepts.
+
+| Option | Why not |
+|---|---|
+| Finalize automatically once all gateways are new | It leaves no time for a rollback |
+| Record each node's version in the topology, and check it in the finalizing command | A node needs a quorum to register, so it must vote first, and the same race remains. The tool asks each node instead, and replaces the topology only if that is unchanged. A node that was rolled back in between is refused by its peers, exits at the topology, and stops at a newer command |
+| A version for each shard, raised by a command | It makes the stamps of one shard monotonic, at the price of a read in each command. Messages between shards would still mix versions |
+| A new lineage for each version, as for versions 1 to 3 | Each upgrade and rollback would copy every shard. Commands must now keep their exact effects instead |
+| Refuse old mounts after the finalization | 400 hosts would then have to precede it |
+
+The cost is one atomic load for each proposed command and each log batch.
+
+## The test build
+
+A real next release does not exist, so `verify build-next` makes one with `go build -overlay`. It has version 5, appends a field to each record and message
+of up to 14 fields, and once finalized stores lock records that version 4 cannot decode. It does not change the effect of any command, so it checks the
+mechanism and not a future release's discipline. `verify --binary PREVIOUS --upgrade-binary NEW` is for that.
