@@ -80,6 +80,8 @@ type Config struct {
 	PinsHosts bool
 	// PinnedCoreCount is the number of cores that those share. 0 selects pinnedShare of the cores.
 	PinnedCoreCount int
+	// IsolatesHosts keeps the gateways, the store and the rest of the generator off those cores.
+	IsolatesHosts bool
 	// ProfileDirectory, if set, receives the files of bench.RecordProfiles.
 	ProfileDirectory string
 	// DuringLoad, if set, runs beside the load. Its context ends with the schedule.
@@ -100,6 +102,8 @@ func (c *Config) validate() error {
 		return errors.New("in-process hosts have no mount to pin")
 	case c.PinnedCoreCount < 0 || c.PinnedCoreCount > 0 && !c.PinsHosts:
 		return fmt.Errorf("the pinned core count is %d, expected a positive count with --pin-hosts", c.PinnedCoreCount)
+	case c.IsolatesHosts && !c.PinsHosts:
+		return errors.New("only pinned hosts can be isolated")
 	case c.getHostCount() == 0:
 		return errors.New("the cluster has no mounts")
 	case !(c.FileLoad > 0 && c.ObjectLoad > 0) || c.Duration <= 0:

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/testing/bench"
 )
@@ -12,37 +14,44 @@ import (
 // pinnedShare is the default share of the cores for pinned hosts. They use a little less of a run's CPU time.
 const pinnedShare = 1.0 / 2
 
-// pinMounts assigns the mounts to the last of the available cores in turn, if Config.PinsHosts is set.
-// It returns those cores.
-func (g *generator) pinMounts() (cores []int, err error) {
+// pinProcesses assigns the mounts to the last of the available cores in turn, if Config.PinsHosts is set. It returns
+// those cores. unpin must be called even after an error.
+func (g *generator) pinProcesses() (hostCores []int, unpin func(), err error) {
 	if !g.config.PinsHosts {
-		return nil, nil
+		return nil, func() {}, nil
 	}
-	cores, err = bench.ListCores()
+	cores, err := bench.ListCores()
 	if err != nil {
-		return nil, err
+		return nil, func() {}, err
 	}
-	if g.config.PinnedCoreCount > len(cores) {
-		return nil, fmt.Errorf("the pinned core count is %d, expected at most %d", g.config.PinnedCoreCount, len(cores))
+	count := cmp.Or(g.config.PinnedCoreCount, int(math.Ceil(pinnedShare*float64(len(cores)))))
+	if count > len(cores) {
+		return nil, func() {}, fmt.Errorf("the pinned core count is %d, expected at most %d", count, len(cores))
 	}
-	cores = cores[len(cores)-cmp.Or(g.config.PinnedCoreCount, int(math.Ceil(pinnedShare*float64(len(cores))))):]
+	otherCores, hostCores := cores[:len(cores)-count], cores[len(cores)-count:]
+	coresByPID := map[int][]int{}
 	for index, mount := range g.config.Cluster.Mounts {
-		err = bench.SetProcessCores(mount.PID, cores[index%len(cores):][:1])
-		if err != nil {
-			return cores, fmt.Errorf("pin mount %s with pid %d: %w", mount.Host, mount.PID, err)
+		coresByPID[mount.PID] = hostCores[index%count:][:1]
+	}
+	if g.config.IsolatesHosts && len(otherCores) > 0 {
+		coresByPID[os.Getpid()] = otherCores
+		for _, node := range slices.Concat(g.config.Cluster.Gateways, g.config.Cluster.Stores) {
+			coresByPID[node.PID] = otherCores
 		}
 	}
-	return cores, nil
-}
-
-func (g *generator) unpinMounts(pinnedCores []int) {
-	if len(pinnedCores) == 0 {
-		return
+	delete(coresByPID, 0) // Those run on another machine.
+	unpin = func() {
+		for pid := range coresByPID {
+			_ = bench.SetProcessCores(pid, cores) // A scenario can have ended the process.
+		}
 	}
-	cores, _ := bench.ListCores() // It has succeeded in pinMounts.
-	for _, mount := range g.config.Cluster.Mounts {
-		_ = bench.SetProcessCores(mount.PID, cores) // A scenario can have ended the mount.
+	for pid, assigned := range coresByPID {
+		err = bench.SetProcessCores(pid, assigned)
+		if err != nil {
+			return nil, unpin, fmt.Errorf("pin process %d to cores %v: %w", pid, assigned, err)
+		}
 	}
+	return hostCores, unpin, nil
 }
 
 // isPinned reports whether actions of kind run on the core of their host, if hosts are pinned.

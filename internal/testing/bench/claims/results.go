@@ -29,6 +29,7 @@ type Parameters struct {
 	StoreProfile    string  `json:"store_profile"`
 	Generators      int     `json:"generators"`
 	PinsHosts       bool    `json:"pinned_hosts,omitempty"`
+	IsolatesHosts   bool    `json:"isolated_hosts,omitempty"`
 	// A run with any of the following fields is not the standard workload.
 	BypassesFUSE    bool   `json:"bypasses_fuse,omitempty"`
 	ActionRates     string `json:"action_rates,omitempty"`
@@ -85,7 +86,7 @@ func newResults(config *Config) *Results {
 			Load: config.FileLoad, ObjectLoad: config.ObjectLoad, DurationSeconds: config.Duration.Seconds(), Seed: config.Seed,
 			Documents: config.DocumentCount, DocumentSets: config.getSetCount(),
 			SizeDivisor: config.SizeDivisor, StoreProfile: config.Cluster.StoreProfile, Generators: config.GeneratorCount,
-			BypassesFUSE: config.InProcessHostCount > 0, PinsHosts: config.PinsHosts,
+			BypassesFUSE: config.InProcessHostCount > 0, PinsHosts: config.PinsHosts, IsolatesHosts: config.IsolatesHosts,
 			HasUniformKeys: config.HasUniformKeys, HasHostAffinity: config.HasHostAffinity,
 		},
 		GeneratorIndex: config.GeneratorIndex,

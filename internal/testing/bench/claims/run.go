@@ -153,8 +153,8 @@ func (g *generator) applyLoad(ctx context.Context) error {
 	if g.config.OwnsProcess && g.config.InProcessHostCount == 0 {
 		defer governor.StartForBlockingCallers()()
 	}
-	cores, err := g.pinMounts()
-	defer g.unpinMounts(cores)
+	cores, unpin, err := g.pinProcesses()
+	defer unpin()
 	if err != nil {
 		return err
 	}
