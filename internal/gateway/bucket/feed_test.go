@@ -54,7 +54,8 @@ func TestDecodeEvents(t *testing.T) {
 	} {
 		events, err := eventDecoder.appendEvents(nil, message)
 		require.NoError(t, err)
-		require.Equal(t, []Event{{kind, "a b/é", "v1", `"abc"`, 5, time.Date(2027, 1, 7, 18, 49, 27, 0, time.UTC), "0A", false, false}}, events, message)
+		eventTime := time.Date(2027, 1, 7, 18, 49, 27, 0, time.UTC)
+		require.Equal(t, []Event{{kind, "a b/é", "v1", `"abc"`, 5, eventTime, "0A", false, false}}, events, message)
 	}
 }
 

@@ -23,7 +23,7 @@ func (s *Service) selectOrigin(ctx context.Context, upload *Upload, own *model.O
 			return nil, false, err
 		}
 	}
-	origin, err = s.readMetadata(ctx, own, !hasClientMetadata(replaced) && (needsTags || replaced != nil))
+	origin, err = s.readMetadata(ctx, upload, own, !hasClientMetadata(replaced) && (needsTags || replaced != nil))
 	if err != nil || replaced == nil {
 		return origin, false, err
 	}
@@ -50,7 +50,7 @@ func (s *Service) mergeOrigins(replaced, own *bucket.Object) *bucket.Object {
 func (s *Service) applyFallbacks(ctx context.Context, replaced *bucket.Object, upload *Upload) (*bucket.Object, error) {
 	for index, version := range slices.Concat(upload.Fallbacks, upload.EncryptionSources) {
 		isComplete := index < len(upload.Fallbacks)
-		fallback, err := s.readMetadata(ctx, &version, isComplete && !hasClientMetadata(replaced))
+		fallback, err := s.readMetadata(ctx, upload, &version, isComplete && !hasClientMetadata(replaced))
 		if err == nil && fallback != nil && !isComplete {
 			encryption := &bucket.Object{ObjectRef: fallback.ObjectRef}
 			s.bucket.ShareEncryption(&fallback.Metadata, &encryption.Metadata)
@@ -68,7 +68,7 @@ func (s *Service) applyFallbacks(ctx context.Context, replaced *bucket.Object, u
 // readReplacedMetadata is readMetadata for upload.Replaced. Once the name is vacant in the bucket too, a
 // version that the gateway may not read no longer blocks it, and passes on only its tags, if those are readable.
 func (s *Service) readReplacedMetadata(ctx context.Context, upload *Upload) (*bucket.Object, error) {
-	object, err := s.readMetadata(ctx, upload.Replaced, true)
+	object, err := s.readMetadata(ctx, upload, upload.Replaced, true)
 	if object == nil || object.Refusal == nil || upload.Replaced.Key != upload.Key || upload.Condition.ETag != "" {
 		return object, err
 	}
@@ -80,11 +80,13 @@ func (s *Service) readReplacedMetadata(ctx context.Context, upload *Upload) (*bu
 }
 
 // readMetadata returns nil if version is nil or no longer exists.
-func (s *Service) readMetadata(ctx context.Context, version *model.ObjectRef, needsTags bool) (*bucket.Object, error) {
+func (s *Service) readMetadata(
+	ctx context.Context, upload *Upload, version *model.ObjectRef, needsTags bool,
+) (*bucket.Object, error) {
 	if version == nil {
 		return nil, nil
 	}
-	object, err := s.bucket.Head(ctx, version.Key, version.Version)
+	object, err := s.headVersion(ctx, upload, version)
 	if err == nil {
 		err = object.Refusal // without its tags, the new version could escape the policy that protects the old one
 	}
@@ -95,6 +97,16 @@ func (s *Service) readMetadata(ctx context.Context, version *model.ObjectRef, ne
 		return nil, nil
 	}
 	return object, err
+}
+
+// headVersion uses upload.Described at most once, because its callers change the result.
+func (s *Service) headVersion(ctx context.Context, upload *Upload, version *model.ObjectRef) (*bucket.Object, error) {
+	object := upload.Described
+	if object == nil || object.Key != version.Key || !bucket.IsSameVersion(&object.ObjectRef, version) {
+		return s.bucket.Head(ctx, version.Key, version.Version)
+	}
+	upload.Described = nil
+	return object, nil
 }
 
 // hasClientMetadata reports whether object, which may be nil, has metadata that is no default of the

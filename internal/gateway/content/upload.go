@@ -31,6 +31,8 @@ type Upload struct {
 	// Origin, if set, is the version whose content headers, user metadata, tags, storage class and
 	// encryption settings the new version inherits.
 	Origin *model.ObjectRef
+	// Described, if set, is the result of a HEAD that the caller has just sent. It spares one of the same version.
+	Described *bucket.Object
 	// Replaced, if set, is the version of the file that had the name before. It takes precedence over
 	// Origin, unless only that has metadata from an object client.
 	Replaced *model.ObjectRef

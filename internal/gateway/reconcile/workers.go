@@ -2,14 +2,12 @@ package reconcile
 
 import (
 	"context"
-	"time"
 
 	"github.com/maypok86/otter/v2"
 
 	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/admission"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
-	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
@@ -20,13 +18,9 @@ const (
 	importConcurrency      = 1024
 	smallExportConcurrency = 512
 	largeExportConcurrency = 64
-	// Moves adapt to throttling, because they share the request rate of a prefix with the user's services.
-	initialMoveConcurrency = 256
+	// Moves adapt to throttling and to latency, because they share the store with the user's services.
+	initialMoveConcurrency = 64
 	maxMoveConcurrency     = 8192
-	// Beyond slowMoveConcurrency the limit grows only while no move takes slowMoveDuration, since a store can
-	// be saturated without throttling.
-	slowMoveConcurrency = 2048
-	slowMoveDuration    = 250 * time.Millisecond
 )
 
 // job is the entry of a task in the queue of pool.
@@ -45,9 +39,10 @@ type workers struct {
 	// imports precedes importPool.
 	imports importQueue
 
-	moveLimit *workqueue.AdaptiveLimit
-	backlog   *admission.Backlog
-	throttle  *admission.Throttle
+	moveLimit     *workqueue.AdaptiveLimit
+	moveDurations moveDurations
+	backlog       *admission.Backlog
+	throttle      *admission.Throttle
 	// lastWrites holds the last export of the busiest keys, after which the next one may have to wait.
 	lastWrites *otter.Cache[string, bucketWrite]
 	// formerOwner may be nil.
@@ -105,16 +100,5 @@ func (w *workers) stopAfter(ctx context.Context) {
 	for _, pool := range append(w.exportPools[:], w.interactivePool, w.importPool, w.movePool) {
 		pool.Close()
 		defer pool.Wait()
-	}
-}
-
-func (w *workers) recordMoveResult(startTime time.Time, err error) {
-	if time.Since(startTime) >= slowMoveDuration {
-		w.moveLimit.DelayGrowthFrom(slowMoveConcurrency)
-	}
-	if err == nil && w.movePool.HasQueue() {
-		w.moveLimit.RecordSuccess()
-	} else if status.Is(err, status.Overloaded) {
-		w.moveLimit.RecordThrottling(startTime)
 	}
 }

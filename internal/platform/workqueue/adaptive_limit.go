@@ -8,7 +8,7 @@ import (
 const (
 	growthInterval = 250 * time.Millisecond
 	growthDivisor  = 8
-	// initialGrowthDivisor applies until a job has been throttled.
+	// initialGrowthDivisor applies until the limit is first lowered.
 	initialGrowthDivisor = 2
 )
 
@@ -21,6 +21,8 @@ type AdaptiveLimit struct {
 	mutex                    sync.Mutex
 	limit                    int
 	changeTime, decreaseTime time.Time
+	// isPastStart means that the limit has been lowered.
+	isPastStart bool
 }
 
 // NewAdaptiveLimit calls applyLimit with initial, and later with each new limit from 1 to maximum.
@@ -35,20 +37,21 @@ func (a *AdaptiveLimit) RecordSuccess() {
 	defer a.mutex.Unlock()
 	if a.limit < a.maximum && time.Since(a.changeTime) >= growthInterval {
 		divisor := growthDivisor
-		if a.decreaseTime.IsZero() {
+		if !a.isPastStart {
 			divisor = initialGrowthDivisor
 		}
 		a.setLimit(min(a.limit+max(a.limit/divisor, 1), a.maximum))
 	}
 }
 
-// DelayGrowthFrom keeps a limit of at least threshold as it is for another growthInterval.
-func (a *AdaptiveLimit) DelayGrowthFrom(threshold int) {
+// RecordCongestion lowers the limit by a quarter, but not below minimum. It reports whether the limit was above that.
+func (a *AdaptiveLimit) RecordCongestion(minimum int) (isLowered bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.limit >= threshold {
-		a.changeTime = time.Now()
-	}
+	isLowered = a.limit > minimum
+	a.setLimit(min(a.limit, max(a.limit*3/4, minimum)))
+	a.isPastStart = true
+	return isLowered
 }
 
 // RecordThrottling accounts for a throttled job that began at startTime. One that began before the
@@ -58,7 +61,7 @@ func (a *AdaptiveLimit) RecordThrottling(startTime time.Time) {
 	defer a.mutex.Unlock()
 	if !startTime.Before(a.decreaseTime) {
 		a.setLimit(max(a.limit/2, 1))
-		a.decreaseTime = a.changeTime
+		a.decreaseTime, a.isPastStart = a.changeTime, true
 	}
 }
 

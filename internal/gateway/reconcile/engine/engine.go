@@ -161,6 +161,8 @@ type keyState struct {
 	listedHistory []ListedVersion
 	// history is the result of readHistoryToCurrent, or nil.
 	history []historyItem
+	// formerObject is what this attempt to export a moved file has found at its former key, or nil.
+	formerObject *bucket.Object
 }
 
 // guardTransition makes transition apply only to the record that was read.

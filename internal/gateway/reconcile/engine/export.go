@@ -78,7 +78,8 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 			_, err = e.verifyFile(ctx, source.File.Location)
 			return cmp.Or(err, errChanged)
 		}
-		if err := e.dropIfDeletedBeforeRename(ctx, source); err != nil {
+		state.formerObject, err = e.dropIfDeletedBeforeRename(ctx, source)
+		if err != nil {
 			return err
 		}
 		if err := e.preserveUnseenImport(ctx, state, source); err != nil {
@@ -305,6 +306,7 @@ func (e *Engine) sendWrite(ctx context.Context, state keyState, source *namespac
 	}
 	upload := NewUpload(state.Name, source, state.Record.Intent.Nonce, state.Record.GetCurrent().ID)
 	upload.File, upload.Condition, upload.Confirm = source.File, condition, confirmTerm
+	upload.Described = state.formerObject
 	if err := e.addKeptPermissions(ctx, upload, source); err != nil {
 		return keytable.Version{}, err
 	}

@@ -26,7 +26,9 @@ func (e *Engine) sendCheckingWrite(
 	ctx context.Context, state keyState, source *namespace.ExportSource, condition bucket.Condition,
 ) (keytable.Version, error) {
 	prefix, component := keymap.SplitKey(state.Name)
-	if e.UsedNames == nil || component == "" {
+	// The old prefix of a move is in no cache, so each of its deletes would cost a call.
+	isOldKeyOfMove := source.File.Inode == 0 && state.Record.Mark.Class == keytable.ClassMove
+	if e.UsedNames == nil || component == "" || isOldKeyOfMove {
 		return e.sendWrite(ctx, state, source, condition)
 	}
 	location := source.File.Location

@@ -124,13 +124,25 @@ func (e *Engine) AwaitRenameTime(ctx context.Context, storeTime time.Time) (int6
 
 // IsDeletedBeforeRename reports whether the former key of source was deleted before the rename that moved it.
 func (e *Engine) IsDeletedBeforeRename(ctx context.Context, source *namespace.ExportSource) (bool, error) {
+	_, isDeleted, err := e.checkFormerKey(ctx, source)
+	return isDeleted, err
+}
+
+// checkFormerKey is IsDeletedBeforeRename. It also returns the current version of that key, if it has read one.
+func (e *Engine) checkFormerKey(ctx context.Context, source *namespace.ExportSource) (*bucket.Object, bool, error) {
 	if len(source.RenameTimes) == 0 {
-		return false, nil
+		return nil, false, nil
 	}
+	current, err := e.headListedObject(ctx, source.Sync.GetMovedObject().Key, "")
+	if current != nil || err != nil {
+		return current, false, err
+	}
+	isDeleted, err := e.hasDeleteBeforeRename(ctx, source)
+	return nil, isDeleted, err
+}
+
+func (e *Engine) hasDeleteBeforeRename(ctx context.Context, source *namespace.ExportSource) (bool, error) {
 	former := source.Sync.GetMovedObject()
-	if current, err := e.headListedObject(ctx, former.Key, ""); current != nil || err != nil {
-		return false, err
-	}
 	history, err := e.readHistory(ctx, former.Key, former.Version)
 	index := findHistoryIndex(history, former.Version)
 	if err != nil || index < 0 {
@@ -146,11 +158,15 @@ func (e *Engine) IsDeletedBeforeRename(ctx context.Context, source *namespace.Ex
 
 // dropIfDeletedBeforeRename replaces source by a conflict copy, and then fails with errChanged, if IsDeletedBeforeRename.
 // The content is kept because only the store's clock shows that order.
-func (e *Engine) dropIfDeletedBeforeRename(ctx context.Context, source *namespace.ExportSource) error {
-	if isDeleted, err := e.IsDeletedBeforeRename(ctx, source); !isDeleted {
-		return err
+// Otherwise it returns the result of checkFormerKey.
+func (e *Engine) dropIfDeletedBeforeRename(
+	ctx context.Context, source *namespace.ExportSource,
+) (*bucket.Object, error) {
+	current, isDeleted, err := e.checkFormerKey(ctx, source)
+	if !isDeleted {
+		return current, err
 	}
 	request := &namespace.DeletedVersions{File: source.File, Objects: []model.ObjectRef{*source.Sync.GetMovedObject()}}
-	_, err := bucketsync.DropMovedFile.Call(ctx, e.Caller, source.File.Location.Directory.Home(), request)
-	return cmp.Or(err, errChanged)
+	_, err = bucketsync.DropMovedFile.Call(ctx, e.Caller, source.File.Location.Directory.Home(), request)
+	return nil, cmp.Or(err, errChanged)
 }

@@ -50,6 +50,7 @@ type RenameReport struct {
 	RenameMs []float64 `json:"rename_ms"`
 	*ThroughputReport
 	CheckedWrites int           `json:"checked_writes"`
+	APIWrite      bench.Latency `json:"api_write"`
 	MountToBucket bench.Latency `json:"other_documents_mount_to_bucket"`
 	BucketToMount bench.Latency `json:"other_documents_bucket_to_mount"`
 }
@@ -94,7 +95,9 @@ func RunRename(ctx context.Context, info *devcluster.Info, config RenameConfig) 
 		err = clock.Sleep(ctx, disturbanceInterval)
 		var profiles errgroup.Group
 		if config.ProfileDirectory != "" {
-			profiles.Go(func() error { return bench.RecordProfiles(ctx, info, config.ProfileDirectory, profileDuration) })
+			profiles.Go(func() error {
+				return bench.RecordProfiles(ctx, info, config.ProfileDirectory, profileDuration)
+			})
 		}
 		if err == nil {
 			r.report.ThroughputReport, err = s.measureThroughput(config.FileCount, r.moveTree)

@@ -70,10 +70,15 @@ func (r *renameRun) startWriters() (stop func() error) {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	var group errgroup.Group
-	var exportDelays, importDelays bench.Histogram
+	var exportDelays, importDelays, writeLatencies bench.Histogram
 	writeRate := float64(r.report.WriteRate)
 	group.Go(func() error {
-		return repeatAtRate(ctx, writeRate, func(index int) error { return writeNextFile(treeWriteKind(index % int(hostEdit))) })
+		return repeatAtRate(ctx, writeRate, func(index int) error {
+			if int(startedCount.Load()) < len(order)/2 {
+				defer func(start time.Time) { writeLatencies.Record(time.Since(start)) }(time.Now())
+			}
+			return writeNextFile(treeWriteKind(index % int(hostEdit)))
+		})
 	})
 	group.Go(func() error {
 		return repeatAtRate(ctx, writeRate/10, func(int) error { return writeNextFile(hostEdit) })
@@ -84,6 +89,7 @@ func (r *renameRun) startWriters() (stop func() error) {
 	return func() error {
 		cancel()
 		err := group.Wait()
+		r.report.APIWrite = writeLatencies.Summarize()
 		r.report.MountToBucket, r.report.BucketToMount = exportDelays.Summarize(), importDelays.Summarize()
 		return err
 	}
