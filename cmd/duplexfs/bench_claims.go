@@ -59,9 +59,11 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 	flags.BoolVar(&config.PinsHosts, "pin-hosts", false,
 		"run each mount, and the calls of its host, on one core (default true with over 2 mounts per core)")
 	flags.IntVar(&config.PinnedCoreCount, "pinned-cores", 0, "number of cores that pinned hosts share (default half)")
-	// On 6 cores this saved the gateway a tenth of its CPU time. It is off because neither side can then use the idle
-	// cores of the other, so use it with a --pinned-cores that suits the load. See journal/decisions/pinned-hosts.md.
-	flags.BoolVar(&config.IsolatesHosts, "isolate-hosts", false, "keep all other processes off the cores of pinned hosts")
+	// On 6 cores this saved the gateway a tenth of its CPU time. It is off because neither side can then use the
+	// idle cores of the other, so use it with a --pinned-cores that suits the load.
+	// See journal/decisions/pinned-hosts.md.
+	flags.BoolVar(&config.IsolatesHosts, "isolate-hosts", false,
+		"keep all other processes off the cores of pinned hosts")
 	flags.BoolVar(&config.Sparse, "sparse", false, "prepare only the documents that the schedule uses; implied without enough --seed-objects")
 	flags.BoolVar(&config.SkipPreparation, "skip-preparation", false, "do not list the directories first, because an earlier run has")
 	flags.IntVar(&config.GeneratorCount, "generators", 1, "number of processes that share the load, each with its own mounts")

@@ -12,8 +12,8 @@ import (
 )
 
 // A mount sleeps between requests, so each finds the TLB empty, and a miss is dear in a virtual machine. A heap in huge
-// pages saves 3 to 7% of its CPU. But the first use of a huge page can take milliseconds, so the mount commits its
-// usual heap at once, and no request waits for one later. See journal/decisions/request-loop.md.
+// pages saves 9% of its CPU. But the first use of a huge page can take milliseconds, so the mount commits its
+// usual heap at once, and no request waits for one later. See journal/decisions/mount-cache-misses.md.
 
 const (
 	hugePageBytes = 2 << 20
