@@ -113,6 +113,12 @@ func (c *DiskCache) Run(ctx context.Context) {
 	}
 }
 
+// isBusy reports whether writes wait for the rate limit.
+func (c *DiskCache) isBusy() bool {
+	const maxIdleQueueLength = 32
+	return len(c.queue) > maxIdleQueueLength
+}
+
 // enqueueWrite never blocks: queueBudget admits no more writes than queue holds.
 func (c *DiskCache) enqueueWrite(write diskWrite) {
 	switch {

@@ -18,8 +18,7 @@ const (
 // PrefetchSuccessor starts the download of next, which is about to replace previous, if both are small and hosts have
 // been reading previous. Otherwise each reader of a popular document would wait for the bucket after each PUT.
 func (s *Service) PrefetchSuccessor(previous, next *model.ObjectRef) {
-	entry, isCached := s.cache.GetEntryQuietly(objectRange{*previous, 0, previous.Size})
-	isPopular := isCached && entry.Value.readCount.Load() >= minPopularReadCount
+	isPopular := s.markReplaced(previous) >= minPopularReadCount
 	if !isPopular || next.Size == 0 || next.Size > MaxSmallFileBytes || !s.prefetchSlots.TryAcquire(1) {
 		return
 	}

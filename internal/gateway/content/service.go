@@ -67,6 +67,28 @@ type objectRange struct {
 type cachedRange struct {
 	data      []byte
 	readCount atomic.Uint64
+	// isReplaced means that the key has a newer version.
+	isReplaced atomic.Bool
+}
+
+// moveToDisk follows an eviction from memory. The disk takes fewer writes than a busy gateway evicts, so they go to the
+// ranges that hosts are likely to read again.
+func (r *cachedRange) moveToDisk(key objectRange, diskCache *DiskCache) {
+	readCount := r.readCount.Load()
+	if r.isReplaced.Load() || readCount == 0 && (len(r.data) < minDiskEntryBytes || diskCache.isBusy()) {
+		return
+	}
+	diskCache.enqueueWrite(diskWrite{key, r.data, readCount > 1})
+}
+
+// markReplaced returns the number of reads of version, if the memory has it as one range.
+func (s *Service) markReplaced(version *model.ObjectRef) (readCount uint64) {
+	entry, isCached := s.cache.GetEntryQuietly(objectRange{*version, 0, version.Size})
+	if !isCached {
+		return 0
+	}
+	entry.Value.isReplaced.Store(true)
+	return entry.Value.readCount.Load()
 }
 
 // NewService returns a Service that caches up to cacheBytes of object content in memory, and evicts it to diskCache.
@@ -80,10 +102,8 @@ func NewService(client *bucket.Client, chunks ChunkStore, cacheBytes int64, disk
 				return uint32(len(cached.data) + len(key.object.Key) + cacheEntryOverheadBytes)
 			},
 			OnAtomicDeletion: func(event otter.DeletionEvent[objectRange, *cachedRange]) {
-				// Small exports that nobody has read would take most of the disk's writes.
-				data, readCount := event.Value.data, event.Value.readCount.Load()
-				if event.WasEvicted() && (readCount > 0 || len(data) >= minDiskEntryBytes) {
-					diskCache.enqueueWrite(diskWrite{event.Key, data, readCount > 1})
+				if event.WasEvicted() {
+					event.Value.moveToDisk(event.Key, diskCache)
 				}
 			},
 		}),

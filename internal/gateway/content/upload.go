@@ -71,6 +71,11 @@ func (s *Service) Upload(ctx context.Context, upload *Upload) (written model.Obj
 	}
 	if err == nil {
 		s.bucket.PutLongTags(ctx, &written, metadata)
+		for _, version := range []*model.ObjectRef{upload.Origin, upload.Replaced} {
+			if version != nil && version.Key == upload.Key {
+				s.markReplaced(version)
+			}
+		}
 	}
 	return written, err
 }

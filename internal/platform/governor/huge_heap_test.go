@@ -8,12 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var usedMemory []byte
+var allocation []byte
 
 func TestAdviceForHugePagesMakesNoMemoryResident(t *testing.T) {
-	usedMemory = make([]byte, 64<<20) // The runtime would clear all of an allocation that begins in used memory.
-	usedMemory = nil
-	runtime.GC()
+	// The runtime clears all of an ordinary allocation that begins in used memory, so some is freed first.
+	for byteCount := 256 << 10; byteCount <= 16<<20; byteCount *= 2 {
+		allocation = make([]byte, byteCount)
+		allocation = nil
+		runtime.GC()
+		runtime.GC()
+		allocation = allocateUntouched(hugeHeapBytes / 6)
+		defer runtime.KeepAlive(allocation)
+	}
 	AdviseHugeHeap()
 	process, err := procfs.Self()
 	require.NoError(t, err)
