@@ -1,0 +1,78 @@
+# The gateways on the way to the peak
+
+At 0.5x the gateways used 240 µs for each file call, and 1x allows 160. **That budget is missed.** The changes below save about a tenth. No run reached more than
+0.25x of the whole mix: they had 6 cores of a machine with a load average of 50 to 200, and hosts that bypass FUSE.
+
+## Where the CPU goes
+
+The whole mix at 0.12x, seconds 19 to 75, in percent. Raft's share falls with the load: it was 10 in a saturated run at 0.25x.
+
+| Lookups with their sockets | Raft and its log | Applying | Other calls of hosts | Scheduler | Exports | Imports with the queue | Checks | Flushes, Pebble | Collector | Downloads |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 24 | 18 | 14 | 9 | 8 | 6 | 7 | 4 | 4 | 3 | 2 |
+
+Across those, system calls are about a quarter and allocation a tenth. No function of the product has more than 3%. The profile is one of cache misses: a map access takes 1.2 µs.
+
+## Method
+
+Two clusters side by side differed by up to 70% for reasons of the machine. So each comparison ran in *one* cluster, with `--product-binary` naming a script that gives each of
+the three gateways its own build, at `--uniform-keys --load 0.12`. The builds rotate through the gateways in three runs. What remains is the uneven share of the queue, about 2%.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| The heap in huge pages, by advice at the start | 41.1 against 43.7 CPU seconds, or 6%; better in each of three runs. A random access in 512 MiB takes 190 instead of 290 ns. An idle gateway has 31 instead of 15 MiB |
+| A bucket request without a context, a timer or `http.ReadResponse` | 60 instead of 77 µs in the profile of one run, or 2 to 3% of a gateway. The total did not resolve it |
+| An overlay without pointers | Marking 300,000 rows: 44 ms of CPU before, none now, and up to 19 ms if a third of the partitions were scanned. With the next row, no measurable change of the total at 0.12x |
+| The entry of a lookup on the stack | Entries were 11% of the allocated bytes. Allocations in all fell by about 4% |
+| The index of the disk cache without an allocation for each entry | Not measured. A full one had over a million objects |
+| Followers copy writes without a second hash table; fewer goroutines, with one growth of the stack; no plan for a handover without a waiter | Not measured alone. They were 1.0, 1.4 and 0.4% of the profile |
+| A watch of an entry that is already on its way to the disk waits for no further sync | Not measured |
+
+An earlier attempt with `MADV_COLLAPSE` had reached 60% of the heap and gained 1 to 2%. The advice covers 87% of the process and copies nothing.
+
+**A bug on the way.** The first version advised the range of `make([]byte, 3<<30)`. The runtime clears *all* of an allocation that begins in used memory, so now and then a node started
+with 3 GiB resident. A peak in `bench idle` showed it. Two attempts at a test passed with the bug, because the freed memory must be adjacent and not yet returned to the kernel.
+
+| Not kept | Reason |
+|---|---|
+| A profile-guided build | 12.0 and 12.3 CPU seconds against 11.7 to 11.8 in two runs, and a cold build takes 2 minutes longer |
+| Code in huge pages | The kernel already maps 90% of it so |
+| One commit for a save with a retained copy | Under 2% of the saves make one |
+| One record for a clean file, bodies in their own row, a decoder for the queue | Each is about 1% of the mix by the profile. Not built |
+
+## A store with latency
+
+With `--store-profile s3`, cached reads had a p99 of 19.7 ms at 0.3x.
+
+| Cause | Evidence | Change | Afterwards |
+|---|---|---|---|
+| After each import of a popular document, all its readers wait for one GET. Only the first counts as a miss | 2,500 reads and 1,500 overwrites a second: 11,395 lookups waited, for 10,912 GETs. The difference is 1.8% of the cached reads | The import downloads the new version if the previous one was read twice | 9,661 waited, for 11,041 GETs |
+| The disk cache took 512 writes a second, and a gateway at 1x evicts about 1,500 ranges | With 2,048 a second, one gateway with a third of 1x still dropped 4,741 writes in 34 s | Replaced versions stay off the disk, and unread ones yield | None dropped, but in a run with fewer saves and overwrites |
+
+The machine was too noisy for a p99 of either. A read that the disk cache answers still takes two calls: 10% of the cached reads in that run.
+
+No limit of concurrency was reached. One gateway with a third of the saves, renames, unlinks, reads and overwrites of 1x had lags with a p99 of 0.62 s and 2.7 s (limits: 1 s and 3 s).
+Three gateways with all 4,500 overwrites a second and 3,000 new keys had 2.6 s.
+
+## The popular lock
+
+1x needs a cycle of 5.26 ms. A trace of 1,843 cycles on saturated cores, with syncs of 1.3 ms, in ms after the save has reached the leader:
+
+| | p10 | p50 | Mean | p90 |
+|---|---|---|---|---|
+| Two replicas have answered the holder | 0.9 | 1.7 | 2.6 | 5.1 |
+| The next holder has its offer | 0.9 | 1.7 | 3.2 | 6.7 |
+| The next holder's save arrives | 1.9 | 3.5 | 5.4 | 10.7 |
+
+So the protocol allows 500 cycles a second, and the wait for processors and the disk decides. With FUSE the hosts' half grows. The lock is at its limit at 1x on a full machine.
+
+## The bill
+
+Batches of 0.5 s instead of 0.4 s save 74 imports a second at 1x, or $35 a day, and an import that replaces the check of its name $12. That leaves about $3,050, so **$3,000 is missed**.
+All three figures are computed. An export delay of 0.45 s would save $48 more, but takes 0.2 s of the 0.4 s that remain below the limit of the lag.
+
+## A gateway's kill
+
+`bench failover --hosts 24 --load 0.08`, once: no file or object operation failed, and the slowest took 1.17 s.
