@@ -93,7 +93,7 @@ type Engine struct {
 	CoveredPrefixes *otter.Cache[string, struct{}]
 	// SkippedDeletes belongs to Term.
 	SkippedDeletes *SkippedDeletes
-	// UsedNames is nil in a simulation.
+	// UsedNames may be nil.
 	UsedNames UsedNames
 
 	exportMetadata *otter.Cache[versionKey, exportMetadata]

@@ -120,6 +120,8 @@ type task struct {
 
 // settings are those of the gateways.
 type settings struct {
+	// hasUsedNames gives each engine a modelUsedNames.
+	hasUsedNames bool
 	// trustsEvents imports new keys from their events, as a gateway does beyond its eager import rate.
 	trustsEvents bool
 	raceWindow   engine.RaceWindow
@@ -246,6 +248,9 @@ func (w *world) newEngine(c caller) *engine.Engine {
 			}
 			return err == nil && results.Applied[0], err
 		},
+	}
+	if w.hasUsedNames {
+		e.UsedNames = &modelUsedNames{world: w, versionNumbers: map[string]int{}}
 	}
 	e.ReadMovedSource = func(ctx context.Context, key string) (*namespace.ExportSource, error) {
 		sources, err := e.ReadSources(ctx, []string{key})
