@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -75,7 +76,11 @@ func TestEvictionKeepsEveryAttribute(t *testing.T) {
 	f.evictState()
 	require.Equal(t, expected, f.hosts[1].runScript(describeTree))
 	f.waitUntil(func() error {
-		reasons := gjson.Get(f.runTool("status"), "state.unevictable_bytes").Map()
+		state := gjson.Get(f.runTool("status"), "state")
+		if state.Get("measured_shards").Int() < 3 {
+			return fmt.Errorf("the state is %s", state.Raw)
+		}
+		reasons := state.Get("unevictable_bytes").Map()
 		for _, reason := range []string{"extended attributes", "hard links", "FIFOs and sockets"} {
 			if !reasons[reason].Exists() {
 				return fmt.Errorf("status does not report %s: %v", reason, reasons)
@@ -83,6 +88,10 @@ func TestEvictionKeepsEveryAttribute(t *testing.T) {
 		}
 		return nil
 	})
+	command := exec.CommandContext(t.Context(), f.cluster.Config.Binary, "status", "--cluster", f.cluster.InfoPath())
+	text, err := command.Output()
+	require.NoError(t, err)
+	require.Regexp(t, `State: +[\d.]+ KiB, limit 1.0 KiB, [\d.]+ KiB evicted`, string(text))
 	require.Positive(t, gjson.Get(f.runTool("fsck"), "evicted_pages").Int())
 }
 

@@ -37,6 +37,8 @@ var (
 	GetFile = rpc.NewMethod[protocol.GetFileRequest, protocol.FileReply](411, "mount.get_file")
 	// ReadDirectory returns entries in byte order of their names.
 	ReadDirectory = rpc.NewMethod[protocol.ReadDirectoryRequest, protocol.ReadDirectoryReply](412, "mount.read_directory")
+	// PollImport precedes the rename of a directory.
+	PollImport = rpc.NewMethod[protocol.ImportRequest, protocol.ImportReply](1265, "mount.poll_import")
 	// LocateDirectory returns the location that the shard of Directory has recorded for it, which can lag behind a rename.
 	LocateDirectory = rpc.NewMethod[protocol.ReadDirectoryRequest, model.Location](419, "mount.locate_directory")
 	// ReadExtent may go to any gateway; the leader of its shard is the likeliest to have the bytes cached.

@@ -268,6 +268,8 @@ type RenameRequest struct {
 	CheckID uint64
 	// CallID is that of CreateRequest.
 	CallID uint64
+	// ImportedDirectory is the inode at Source, if PollImport has just completed for it. Otherwise it is 0.
+	ImportedDirectory model.InodeID
 }
 
 // EarlierImport states that the host had seen the object write ImportIndex before it created Inode.

@@ -1122,8 +1122,8 @@ func (z *RemoveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1178,6 +1178,11 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.CheckID)
 	o = msgp.AppendUint64(o, z.CallID)
+	o, err = z.ImportedDirectory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ImportedDirectory")
+		return
+	}
 	return
 }
 
@@ -1393,6 +1398,14 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ImportedDirectory.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportedDirectory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1413,7 +1426,7 @@ func (z *RenameRequest) Msgsize() (s int) {
 	} else {
 		s += 1 + z.IncompleteRead.Inode.Msgsize() + z.IncompleteRead.Revision.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + z.ImportedDirectory.Msgsize()
 	return
 }
 

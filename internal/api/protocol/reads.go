@@ -134,7 +134,8 @@ type Clocked interface{ GetClock() *model.ShardTime }
 func (r *LookupReply) GetClock() *model.ShardTime { return &r.Clock }
 func (r *FileReply) GetClock() *model.ShardTime   { return &r.Clock }
 
-// ReadDirectoryRequest asks for up to Limit entries whose names sort after After.
+// ReadDirectoryRequest asks for up to Limit entries that follow the name After. That order is by name, except for
+// a few names at the end of a large directory.
 type ReadDirectoryRequest struct {
 	Directory model.InodeID
 	After     string

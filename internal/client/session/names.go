@@ -265,6 +265,10 @@ func (s *Session) RenameEntry(caller Caller, request *protocol.RenameRequest) (c
 
 func (s *Session) renameEntry(ctx context.Context, caller Caller, request *protocol.RenameRequest) (int64, error) {
 	source, err := s.findEntry(ctx, request.Source)
+	if source != nil && source.Kind == model.KindDirectory && request.Source != request.Target {
+		request.ImportedDirectory, err = s.importSubtree(caller, source.Inode)
+		ctx = s.remote.NewCallContext()
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -296,6 +300,20 @@ func (s *Session) renameEntry(ctx context.Context, caller Caller, request *proto
 		})
 	}
 	return stat.ChangeTime, s.awaitNames(ctx, stat.Kind, reply.Location, request.Source)
+}
+
+// importSubtree precedes the rename of directory, whose timeout the import could exceed. It returns directory, or 0
+// after a refusal, which the rename then reports in its own terms.
+func (s *Session) importSubtree(caller Caller, directory model.InodeID) (model.InodeID, error) {
+	isKilled := func() bool { return s.frontEnd.IsKilled(caller) }
+	err := s.callUnlocked(func() error { return s.remote.AwaitImport(directory, isKilled) })
+	switch {
+	case err == nil:
+		return directory, nil
+	case remote.IsOutcomeUnknown(err):
+		return 0, err
+	}
+	return 0, nil
 }
 
 // prepareSource precedes the rename of source. If that replaces a file, the caller's bare create of it is saved too,

@@ -19,10 +19,13 @@ func (s *Simulator) NewView(shard ShardID) *View {
 
 // Read runs read as a leader does: again after each fault, with the pages that it has missed.
 func (s *Simulator) Read(shard ShardID, read func(*View)) {
-	for fetched := (fetchedPages{}); ; s.FaultCount++ {
+	for fetched := fetchedPages(nil); ; s.FaultCount++ {
 		faults := s.registry.NewView(s.States[shard], shard, s.ShardCount(), fetched, nil).RunRead(read)
 		if len(faults) == 0 {
 			return
+		}
+		if fetched == nil {
+			fetched = fetchedPages{}
 		}
 		for _, fault := range faults {
 			fetched[fault.Page.Object.ID] = s.getPage(fault.Page)

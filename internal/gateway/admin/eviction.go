@@ -64,7 +64,7 @@ func formatSize(byteCount int64) string { return humanize.IBytes(uint64(byteCoun
 // FormatState returns the size of the state and its limit.
 func (s *Status) FormatState() string {
 	state, limit := &s.State, "no limit"
-	if state.MeasuredShardCount < s.ShardCount {
+	if state.MeasuredShardCount < s.ShardCount-1 { // ShardCount includes the system shard.
 		return "unknown"
 	}
 	if state.LimitBytes > 0 {

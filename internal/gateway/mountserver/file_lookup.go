@@ -17,6 +17,7 @@ func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupReque
 		Location: request.Location, Content: request.IsWriter || request.NeedsExtents,
 		Lease: request.Lease, Renewals: request.Renewals,
 	}
+	c.isReader = request.NeedsBytes
 	entry, err := c.lookupName(ctx, lookup)
 	isChecked := false
 	if err == nil && request.IsWriter && entry.Snapshot.Stat.Kind == model.KindFile {

@@ -110,7 +110,7 @@ func (c *call) removeName(ctx context.Context, request *protocol.RemoveRequest) 
 		operation: namespace.Remove.ID, command: &namespace.RemoveCommand{Request: *request}, names: []model.Location{request.Location},
 		mayRetain: request.LastRead.MayBeForgotten,
 		prepare: func(ctx context.Context, directory model.InodeID) error {
-			if err := c.Syncer.ListDirectory(ctx, directory, false); err != nil {
+			if err := c.Syncer.ListUntilEntry(ctx, directory); err != nil {
 				return err
 			}
 			return c.Syncer.CheckDirectoryRemoval(ctx, directory)

@@ -39,6 +39,12 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 		c.Syncer.NoteListing(request.Directory)
 		needsCheck = c.Syncer.NeedsCheck(model.Location{Directory: request.Directory})
 	}
+	if request.After == "" && needsCheck && request.AcceptsEmptyPage {
+		isListed, err := c.Syncer.ListNextPage(ctx, request.Directory)
+		if err != nil || !isListed {
+			return &protocol.ReadDirectoryReply{More: true}, err
+		}
+	}
 	if request.After == "" && needsCheck {
 		if err = c.Syncer.ListDirectory(ctx, request.Directory, true); err == nil && request.CheckBucket {
 			err = c.Syncer.PruneSubdirectories(ctx, request.Directory)
@@ -54,10 +60,10 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 		if prepareErr != nil {
 			return nil, prepareErr
 		}
-		if !isListed && request.AcceptsEmptyPage {
+		reply, err = c.readSharedPage(ctx, query)
+		if status.Is(err, status.Unlisted) && !isListed && request.AcceptsEmptyPage {
 			return &protocol.ReadDirectoryReply{More: true}, nil
 		}
-		reply, err = c.readSharedPage(ctx, query)
 	}
 	if err == nil {
 		err = c.term.prunes.awaitRecalls(ctx, model.Location{Directory: request.Directory})

@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/content"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -100,6 +101,9 @@ func (c *call) findEntry(ctx context.Context, location model.Location, checkBuck
 		}
 	}
 	query.Origin.NamesChecked = true
+	if needsCheck && c.isReader {
+		ctx = content.WithReader(ctx)
+	}
 	for ; needsCheck; needsCheck = err == nil && result.Reply.Snapshot.Stat.PermissionSource == model.PermissionsUnknown {
 		if err := cmp.Or(ctx.Err(), c.Syncer.CheckName(ctx, location)); err != nil {
 			return nil, err

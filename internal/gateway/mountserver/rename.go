@@ -37,7 +37,7 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 			if replaced, err = c.listReplacedDirectory(ctx, request.Target); err != nil {
 				return err
 			}
-			return c.prepareDirectoryRename(ctx, directory, request.Target)
+			return c.prepareDirectoryRename(ctx, directory, request)
 		},
 	})
 	if err == nil || isRenameRefusal(err) {
@@ -78,7 +78,7 @@ func (t *term) recallDirectory(ctx context.Context, directory model.InodeID) err
 	return t.directories.BeginChange(ctx, directory)
 }
 
-// listReplacedDirectory imports the directory at target and returns its id, or 0 if there is none.
+// listReplacedDirectory finds out whether the directory at target is empty, and returns its id, or 0 if there is none.
 func (c *call) listReplacedDirectory(ctx context.Context, target model.Location) (model.InodeID, error) {
 	result, err := c.findName(ctx, target, false)
 	if err != nil && !status.Is(err, status.NotFound) {
@@ -88,20 +88,24 @@ func (c *call) listReplacedDirectory(ctx context.Context, target model.Location)
 		return 0, nil
 	}
 	id := result.Reply.Snapshot.Stat.Inode
-	return id, c.Syncer.ListDirectory(ctx, id, false)
+	return id, c.Syncer.ListUntilEntry(ctx, id)
 }
 
 // prepareDirectoryRename imports the subtree, and refuses a rename that would make a key too long.
-func (c *call) prepareDirectoryRename(ctx context.Context, id model.InodeID, target model.Location) error {
+func (c *call) prepareDirectoryRename(ctx context.Context, id model.InodeID, request *protocol.RenameRequest) error {
+	target := request.Target
 	parent, err := c.getDirectory(ctx, makeOrigin(c.identity), target.Directory)
 	if err != nil {
 		return err
 	}
 	directory, err := c.getDirectory(ctx, namespace.Origin{}, id)
-	if err != nil {
-		return err
+	if err == nil && (request.ImportedDirectory != id || !directory.Covers(namespace.CoverageSubtree)) {
+		err = c.Syncer.ImportSubtree(ctx, id)
+		if err == nil {
+			directory, err = c.getDirectory(ctx, namespace.Origin{}, id)
+		}
 	}
-	if err := c.Syncer.ImportSubtree(ctx, id); err != nil {
+	if err != nil {
 		return err
 	}
 	if err := cmp.Or(c.Syncer.CheckNameLength(target.Name, model.KindDirectory), c.Syncer.CheckDirectoryRemoval(ctx, id), c.Syncer.CheckDirectoryName(ctx, target)); err != nil {
@@ -110,10 +114,9 @@ func (c *call) prepareDirectoryRename(ctx context.Context, id model.InodeID, tar
 	if err := c.Syncer.CheckSubdirectoryNames(ctx, id, parent.GetKey(target.Name, model.KindDirectory)); err != nil {
 		return err
 	}
-	wasImported := directory.Sync.Coverage&namespace.CoverageSubtree != 0 // Otherwise updates of SuffixBound can be in transit.
 	// SuffixBound can lag behind keys of up to a quarter of the limit; longer ones update it at once.
 	prefix := parent.GetKey(target.Name, model.KindDirectory)
-	if wasImported && len(prefix)+max(directory.SuffixBound, directory.KeyLimit/4) <= directory.KeyLimit*3/4 {
+	if len(prefix)+max(directory.SuffixBound, directory.KeyLimit/4) <= directory.KeyLimit*3/4 {
 		return nil
 	}
 	return c.checkSubtreeKeys(ctx, &namespace.Directory{ID: id, Prefix: prefix, KeyLimit: directory.KeyLimit})

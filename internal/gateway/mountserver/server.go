@@ -81,6 +81,8 @@ type call struct {
 	term     *term
 	conn     *rpc.Conn
 	identity pki.Identity
+	// isReader means that the host is about to read the file that it looks up.
+	isReader bool
 }
 
 // Register makes config.Node serve mounts once it runs.
@@ -102,6 +104,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.GetFile, (*call).getFile)
 	handleAtLeader(s, mountrpc.ReadDirectory, (*call).readDirectory)
 	handleAtLeader(s, mountrpc.LocateDirectory, (*call).locateDirectory)
+	handleAtLeader(s, mountrpc.PollImport, (*call).pollImport)
 	handleAtLeader(s, mountrpc.LeasePage, (*call).leasePage)
 	handleAtLeader(s, mountrpc.ReleasePage, (*call).releasePage)
 	handleAtLeader(s, mountrpc.AwaitExport, (*call).awaitExport)
@@ -152,7 +155,7 @@ func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request,
 		}
 		s.recordLoad(conn.Identity(), request)
 		start := time.Now()
-		response, err := serve(&call{s, term, conn, conn.Identity()}, ctx, request)
+		response, err := serve(&call{Server: s, term: term, conn: conn, identity: conn.Identity()}, ctx, request)
 		if reply, isClocked := any(response).(protocol.Clocked); isClocked && err == nil && reply.GetClock().Shard == 0 {
 			*reply.GetClock() = model.ShardTime{Shard: term.leader.Shard, Term: term.leader.Term, Uptime: int64(clock.Now())}
 		}

@@ -18,6 +18,10 @@ type Syncer interface {
 	CheckResolvedName(ctx context.Context, location model.Location, prefix *string) error
 	// ListDirectory returns once directory is listed. With refresh it lists the bucket again.
 	ListDirectory(ctx context.Context, directory model.InodeID, refresh bool) error
+	// ListNextPage continues the first listing of directory by one page, unless it is listed.
+	ListNextPage(ctx context.Context, directory model.InodeID) (isListed bool, _ error)
+	// ListUntilEntry returns once directory is listed, or is known to have an entry.
+	ListUntilEntry(ctx context.Context, directory model.InodeID) error
 	// PruneSubdirectories returns once the subdirectories of parent whose keys object clients have all deleted are gone.
 	PruneSubdirectories(ctx context.Context, parent model.InodeID) error
 	// PreparePage imports the next keys of a directory's first listing or, once it is listed, the attributes that the
@@ -49,6 +53,8 @@ type Syncer interface {
 	NoteListing(directory model.InodeID)
 	// ImportSubtree returns once directory and all its descendants are listed.
 	ImportSubtree(ctx context.Context, directory model.InodeID) error
+	// PollImport starts ImportSubtree if necessary, and waits for it for a short time.
+	PollImport(ctx context.Context, directory model.InodeID) (*protocol.ImportReply, error)
 	// AwaitExport returns once every change of file that preceded the call is in the bucket.
 	AwaitExport(ctx context.Context, file model.FileRef) error
 	// AwaitLinkExports is AwaitExport for each name of file.

@@ -45,6 +45,8 @@ type ImportProgress struct {
 	IsDone bool
 	// KeyCount restarts at 0 when the import resumes under a new leader.
 	KeyCount uint64
+	// StepCount is that of protocol.ImportReply.
+	StepCount uint64
 }
 
 // StuckKey is a key whose import or export keeps failing.

@@ -385,10 +385,11 @@ func (z HintResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z ImportProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.IsDone)
 	o = msgp.AppendUint64(o, z.KeyCount)
+	o = msgp.AppendUint64(o, z.StepCount)
 	return
 }
 
@@ -417,6 +418,14 @@ func (z *ImportProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StepCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StepCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -431,7 +440,7 @@ func (z *ImportProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ImportProgress) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
-	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 )
 
@@ -36,7 +35,7 @@ func (s *Service) readAhead(ctx context.Context, location model.Location) {
 	}
 	skippedCount := 0
 	index := slices.IndexFunc(passed.Entries, func(entry bucketsync.EntrySummary) bool {
-		if engine.IsUnverified(&entry) {
+		if entry.DefersMetadata {
 			skippedCount++
 		}
 		return entry.Location == location

@@ -124,6 +124,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.checkLimiter = rate.NewLimiter(rate.Limit(config.CheckRate), 1+config.CheckRate/int(time.Second/checkInterval/2))
 	s.fullCheckLimiter = rate.NewLimiter(fullCheckRate, fullCheckBurst)
 	s.readPositions = otter.Must(&otter.Options[model.InodeID, string]{MaximumSize: maxReadPositionCount})
+	s.engine.PrefetchForReader = dependencies.Content.PrefetchForReader
 	s.engine.UsedNames = &s.usedNames
 	s.store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, newUploadMonitor(s))
 	s.engine.Store, s.peerCopies = s.store, peercopy.New(node.ID(), node.Router(), node.Mux(), dependencies.Content.Upload)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -40,6 +41,15 @@ func (s *Service) ImportSubtree(ctx context.Context, directory model.InodeID) er
 	}
 }
 
+// PollImport starts ImportSubtree if necessary, and waits for it up to importPollTimeout.
+func (s *Service) PollImport(ctx context.Context, directory model.InodeID) (*protocol.ImportReply, error) {
+	progress, err := s.pollImport(ctx, directory)
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.ImportReply{IsDone: progress.IsDone, StepCount: progress.StepCount}, nil
+}
+
 func (s *Service) pollImport(ctx context.Context, directory model.InodeID) (*ImportProgress, error) {
 	return membership.CallShard(ctx, s.node.Router(), directory.Home(), pollImport, &SubtreeRequest{Directory: directory})
 }
@@ -55,7 +65,7 @@ func (s *Service) serveImportPoll(_ context.Context, request *SubtreeRequest) (*
 	}
 	select {
 	case <-time.After(importPollTimeout):
-		return &ImportProgress{KeyCount: job.GetKeyCount()}, nil
+		return &ImportProgress{KeyCount: job.GetKeyCount(), StepCount: job.GetStepCount()}, nil
 	case <-job.done:
 		t.imports.removeJob(request.Directory, job)
 		return &ImportProgress{KeyCount: job.GetKeyCount(), IsDone: true}, job.err

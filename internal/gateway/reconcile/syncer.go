@@ -29,7 +29,7 @@ func (s *Service) checkAllKeysOfName(ctx context.Context, location model.Locatio
 	if err == nil {
 		err = s.engine.CheckName(ctx, location)
 	}
-	if engine.IsUnverified(entry) && err == nil {
+	if entry != nil && entry.DefersMetadata && err == nil {
 		s.readAhead(ctx, location)
 	} else if engine.IsUnverified(entry) { // The background import reports a key that keeps failing.
 		s.engine.QueueImport(engine.KeyHints{Key: entry.Sync.Source.Key, Hints: engine.Hints{IsForced: true}})
@@ -58,7 +58,7 @@ func (s *Service) CheckResolvedName(ctx context.Context, location model.Location
 func (s *Service) ListDirectory(ctx context.Context, directory model.InodeID, refresh bool) error {
 	var err error
 	for isListed := false; !isListed && err == nil; {
-		isListed, err = s.listNextPage(ctx, directory)
+		isListed, err = s.ListNextPage(ctx, directory)
 	}
 	if err != nil || !refresh {
 		return err
@@ -71,8 +71,27 @@ func (s *Service) ListDirectory(ctx context.Context, directory model.InodeID, re
 	})
 }
 
-func (s *Service) listNextPage(ctx context.Context, directory model.InodeID) (isListed bool, _ error) {
+// ListNextPage continues the first listing of directory by one page, unless it is listed.
+func (s *Service) ListNextPage(ctx context.Context, directory model.InodeID) (isListed bool, _ error) {
 	return s.listings.Do(ctx, directory, func(bool) (bool, error) { return s.engine.ListNextPage(ctx, directory) })
+}
+
+// ListUntilEntry returns once directory is listed, or is known to have an entry. That decides its removal.
+func (s *Service) ListUntilEntry(ctx context.Context, directory model.InodeID) error {
+	query := &namespace.DirectoryQuery{
+		Origin:  namespace.Origin{NamesChecked: true},
+		Request: protocol.ReadDirectoryRequest{Directory: directory, Limit: 1},
+	}
+	for {
+		_, err := namespace.ScanDirectory.Call(ctx, s.node, directory.Home(), query)
+		if !status.Is(err, status.Unlisted) {
+			return err
+		}
+		_, err = s.ListNextPage(ctx, directory)
+		if err != nil {
+			return err
+		}
+	}
 }
 
 func (s *Service) compareDirectory(ctx context.Context, directory model.InodeID, repair *engine.Repair) error {
@@ -88,7 +107,7 @@ func (s *Service) compareDirectory(ctx context.Context, directory model.InodeID,
 // PreparePage imports the next keys of a directory's first listing or, once it is listed, the attributes that the
 // page of request lacks.
 func (s *Service) PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) (isListed bool, _ error) {
-	isListed, err := s.listNextPage(ctx, request.Directory)
+	isListed, err := s.ListNextPage(ctx, request.Directory)
 	if err != nil || !isListed {
 		return false, err
 	}

@@ -85,6 +85,8 @@ type Engine struct {
 	QueueImport func(KeyHints)
 	// PrefetchSuccessor, if not nil, is that of content.Service.
 	PrefetchSuccessor func(previous, next *model.ObjectRef)
+	// PrefetchForReader, if not nil, is that of content.Service.
+	PrefetchForReader func(context.Context, *model.ObjectRef)
 	// FormerOwner may be nil.
 	FormerOwner FormerOwner
 	// GenerateNonce returns a number that no other export has used.

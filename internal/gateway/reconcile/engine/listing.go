@@ -61,6 +61,9 @@ func (e *Engine) applyDirectoryPage(ctx context.Context, id model.InodeID, page 
 		}
 	}
 	listing := bucketsync.Listing{Directory: id, IsLast: !page.IsTruncated, Marker: page.NextKeyMarker}
+	if page.IsTruncated {
+		listing.NameBound = findNameBound(page)
+	}
 	for index := range page.Versions {
 		if version := &page.Versions[index]; isCurrentObject(version) {
 			listing.Objects = append(listing.Objects, makeListedObject(page, index))

@@ -43,18 +43,34 @@ func (e *Engine) checkNameIn(ctx context.Context, directory *namespace.Directory
 	case err != nil || len(key) > directory.KeyLimit || IsReserved(key):
 		return err
 	case entry != nil && entry.Stat.Kind == model.KindDirectory:
+		err = e.discoverDirectory(ctx, entry)
+		if err != nil {
+			return err
+		}
 		return e.fillMetadata(ctx, []bucketsync.EntrySummary{*entry})
-	case entry != nil && (directory.Listed || !entry.NeedsMetadata):
+	case entry != nil && entry.NeedsMetadata && (directory.Listed || entry.DefersMetadata):
+		e.prefetchForReader(ctx, entry.Sync.Source)
+		return e.checkFile(ctx, key, entry)
+	case entry != nil && !entry.NeedsMetadata:
 		return e.checkFile(ctx, key, entry)
 	}
 	if err := e.extendCoverage(ctx, directory, namespace.CoverageEvents); err != nil {
 		return err
 	}
 	forced := forceKey(key)
-	if !keymap.IsAlias(location.Name) && len(key) < directory.KeyLimit {
-		if err := e.probeName(ctx, directory.ID, key, &forced.Hints); err != nil {
-			return err
-		}
+	isOnlyDirectory := false
+	switch {
+	case keymap.IsAlias(location.Name) || len(key) == directory.KeyLimit:
+	case !directory.Listed && e.canDiscover():
+		isOnlyDirectory, err = e.discoverName(ctx, directory.ID, key, &forced.Hints)
+	default:
+		err = e.probeName(ctx, directory.ID, key, &forced.Hints)
+	}
+	if err != nil {
+		return err
+	}
+	if isOnlyDirectory && entry == nil {
+		return e.fillEntry(ctx, location)
 	}
 	reply, err := e.getRecord(ctx, key)
 	if err == nil && reply.Record.Intent != nil {
@@ -146,7 +162,7 @@ func (e *Engine) FillPage(ctx context.Context, query *bucketsync.SummaryQuery) e
 		}
 		filledCount, page.After = filledCount+len(summaries.Entries), summaries.Next
 		listed := slices.DeleteFunc(summaries.Entries, func(entry bucketsync.EntrySummary) bool {
-			return IsUnverified(&entry)
+			return entry.DefersMetadata
 		})
 		if err := e.fillListedMetadata(ctx, listed); err != nil || page.After == "" || filledCount >= query.Limit {
 			return err

@@ -38,15 +38,23 @@ func (e *Engine) probeName(ctx context.Context, parent model.InodeID, key string
 	if err != nil {
 		return err
 	}
-	if len(page.Versions) > 0 && page.Versions[0].Key == key {
-		if hints.ListedETag = page.Versions[0].ETag; isFirstVersion(page, 0) {
-			hints.FirstVersion = page.Versions[0].Version
-		}
-	}
+	describeOwnKey(page, key, hints)
 	if prefix := key + "/"; slices.Contains(page.Prefixes, prefix) || page.IsTruncated && page.NextKeyMarker < key+"0" {
 		err = e.probeSubdirectory(ctx, parent, prefix)
 	}
 	return err
+}
+
+// describeOwnKey completes hints from page, which lists the keys that start with key. It reports whether key is one.
+func describeOwnKey(page *bucket.Page, key string, hints *Hints) bool {
+	if len(page.Versions) == 0 || page.Versions[0].Key != key {
+		return false
+	}
+	hints.ListedETag = page.Versions[0].ETag
+	if isFirstVersion(page, 0) {
+		hints.FirstVersion = page.Versions[0].Version
+	}
+	return true
 }
 
 // inheritFromPredecessors takes the permissions that object lacks from the versions that it has replaced.

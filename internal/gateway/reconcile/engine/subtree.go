@@ -38,12 +38,13 @@ type SubtreeImport struct {
 
 	engine *Engine
 	// spareWorkers bounds the goroutines of the import, other than the caller's.
-	spareWorkers *semaphore.Weighted
-	keyCount     atomic.Uint64
+	spareWorkers         *semaphore.Weighted
+	keyCount, visitCount atomic.Uint64
 	// digests is constant once Run has set it.
 	digests prefixDigests
 
 	mutex            sync.Mutex
+	maxKeyLength     int
 	generations      []uint64 // indexed by shard
 	generationExpiry time.Duration
 }
@@ -55,6 +56,9 @@ func (e *Engine) NewSubtreeImport() *SubtreeImport {
 
 // GetKeyCount returns the number of keys listed so far.
 func (s *SubtreeImport) GetKeyCount() uint64 { return s.keyCount.Load() }
+
+// GetStepCount returns a number that grows with each progress.
+func (s *SubtreeImport) GetStepCount() uint64 { return s.keyCount.Load() + s.visitCount.Load() }
 
 // Run returns once directory id has namespace.CoverageSubtree or no longer exists. It resumes from
 // the checkpoints of an earlier import.
@@ -68,7 +72,21 @@ func (s *SubtreeImport) Run(ctx context.Context, id model.InodeID) error {
 			return IgnoreStale(err)
 		}
 	}
-	return s.importDirectory(ctx, id)
+	err := s.importDirectory(ctx, id)
+	if err != nil || s.maxKeyLength == 0 {
+		return err
+	}
+	// A rename can follow at once, before the lengths of the keys have come up through the directories.
+	return s.engine.applyListings(ctx, 0, bucketsync.Listing{Directory: id, MaxKeyLength: s.maxKeyLength})
+}
+
+// recordPage counts a page whose longest key has maxKeyLength, even if it has no current object.
+func (s *SubtreeImport) recordPage(keyCount uint64, maxKeyLength int) {
+	s.keyCount.Add(keyCount)
+	s.visitCount.Add(1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.maxKeyLength = max(s.maxKeyLength, maxKeyLength)
 }
 
 func (s *SubtreeImport) refreshIfDifferent(ctx context.Context, directory *namespace.Directory) error {
@@ -127,6 +145,7 @@ func (s *SubtreeImport) visitSubdirectories(ctx context.Context, id model.InodeI
 				return err
 			}
 			for _, entry := range page.Entries {
+				s.visitCount.Add(1)
 				if s.spareWorkers.TryAcquire(1) {
 					s.startWorker(group, func() error { return visit(ctx, entry.Stat.Inode) })
 				} else if err := visit(ctx, entry.Stat.Inode); err != nil {
@@ -221,6 +240,7 @@ func (r *rangeImport) finishImport(ctx context.Context) error {
 		if err := r.applyListingsByShard(ctx, listings, make([]uint64, r.engine.Caller.ShardCount()+1)); err != nil {
 			return err
 		}
+		r.visitCount.Add(1)
 	}
 	if !r.hasCheckpoint {
 		return nil

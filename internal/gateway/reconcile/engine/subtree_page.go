@@ -50,12 +50,13 @@ func (t *pageTree) getOrAddDirectory(prefix string) *pageDirectory {
 func (r *rangeImport) importPage(ctx context.Context, page *bucket.Page, covered bucketsync.KeyRange, generations []uint64) error {
 	tree, keyCount := pageTree{byPrefix: map[string]*pageDirectory{}}, uint64(0)
 	tree.addDirectory(&pageDirectory{prefix: r.root.Prefix, listing: bucketsync.Listing{Directory: r.root.ID}})
+	maxKeyLength := 0
 	for index := range page.Versions {
 		if version := &page.Versions[index]; isCurrentObject(version) && version.Key <= covered.Last {
 			prefix, _ := keymap.SplitKey(version.Key)
 			listing := &tree.getOrAddDirectory(prefix).listing
 			listing.Objects = append(listing.Objects, makeListedObject(page, index))
-			keyCount++
+			keyCount, maxKeyLength = keyCount+1, max(maxKeyLength, len(version.Key))
 		}
 	}
 	var listings []bucketsync.Listing
@@ -83,7 +84,7 @@ func (r *rangeImport) importPage(ctx context.Context, page *bucket.Page, covered
 	if err := r.applyLeavesFirst(ctx, &tree, listings, generations); err != nil {
 		return err
 	}
-	r.keyCount.Add(keyCount)
+	r.recordPage(keyCount, maxKeyLength)
 	return nil
 }
 

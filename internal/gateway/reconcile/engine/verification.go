@@ -116,7 +116,7 @@ func (e *Engine) verifyAfterLateEvent(
 	return err
 }
 
-// VerifyFollowingEntries verifies those of the limit entries after location that need it.
+// VerifyFollowingEntries verifies those of the limit entries after location whose metadata a listing has deferred.
 func (e *Engine) VerifyFollowingEntries(ctx context.Context, location model.Location, limit int) error {
 	query := &bucketsync.SummaryQuery{Directory: location.Directory, After: location.Name, Limit: limit}
 	page, err := bucketsync.ListSummaries.Call(ctx, e.Caller, location.Directory.Home(), query)
@@ -124,7 +124,7 @@ func (e *Engine) VerifyFollowingEntries(ctx context.Context, location model.Loca
 		return err
 	}
 	entries := slices.DeleteFunc(page.Entries, func(entry bucketsync.EntrySummary) bool {
-		return !IsUnverified(&entry)
+		return !entry.DefersMetadata
 	})
 	_, err = e.markFirstVersions(ctx, entries)
 	if err != nil {

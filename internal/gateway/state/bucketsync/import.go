@@ -113,6 +113,9 @@ func replaceContent(
 	keepsPermissions := wasVisible && (!entry.NeedsMetadata || entry.Sync.KeepsPermissions) || attributes.GetPermissions() != request.Attributes.GetPermissions()
 	isRevived := entry != nil && !wasVisible
 	if entry == nil {
+		if !directory.Listed && !keytable.HasRecord(txn, request.Key) {
+			namespace.RecordImportedName(txn, directory, location.Name, request.Key)
+		}
 		entry = namespace.NewEntry(txn, location, request.Kind, 0, request.Attributes)
 		if inheritsPermissions(request) {
 			entry.Stat.PermissionSource = model.PermissionsInherited

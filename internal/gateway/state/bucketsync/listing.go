@@ -40,6 +40,8 @@ func addSubdirectory(txn *statemachine.Txn, batch *SubdirectoryBatch, subdirecto
 	case existing == nil:
 	case existing.State == namespace.EntryBusy:
 		return 0, namespace.NewBusyError(existing.Stat.Inode)
+	case existing.IsDirectory() && subdirectory.StartsListing:
+		return 0, nil
 	case existing.IsDirectory():
 		return existing.Stat.Inode, nil
 	}
@@ -52,6 +54,13 @@ func addSubdirectory(txn *statemachine.Txn, batch *SubdirectoryBatch, subdirecto
 		if err := namespace.RenameToAlias(txn, existing, component); err != nil {
 			return 0, err
 		}
+	}
+	if !isKnownAbsent {
+		addedName := location.Name
+		if existing != nil {
+			addedName = existing.GetRef().Location.Name
+		}
+		namespace.RecordImportedName(txn, parent, addedName, subdirectory.Prefix)
 	}
 	if !parent.Covers(namespace.CoverageEvents) { // events must restore the subdirectory if the file side removes it
 		parent.Sync.Coverage |= namespace.CoverageEvents
@@ -70,7 +79,11 @@ func addSubdirectory(txn *statemachine.Txn, batch *SubdirectoryBatch, subdirecto
 		attributes, source = model.Attributes{Mode: 0o700}, model.PermissionsOwn
 	}
 	attributes.ModifyTime, attributes.AccessTime = txn.Time, txn.Time
-	entry := namespace.NewDirectoryEntry(txn, parent, location.Name, attributes, isKnownAbsent)
+	var coverage namespace.Coverage
+	if subdirectory.StartsListing {
+		coverage = namespace.CoverageEvents
+	}
+	entry := namespace.NewCoveredDirectoryEntry(txn, parent, location.Name, attributes, isKnownAbsent, coverage)
 	entry.NeedsMetadata = !isFormerlyReserved && (!isKnownAbsent || subdirectory.NeedsMetadata)
 	entry.Stat.PermissionSource = source
 	namespace.PutEntry(txn, entry)
@@ -109,6 +122,10 @@ func applyListings(txn *statemachine.Txn, batch *ListingBatch) (*wire.Empty, err
 		hasAdvanced := !directory.Listed && listing.Marker != ""
 		if hasAdvanced {
 			directory.ListingMarker = listing.Marker
+			directory.Sync.NameBound = max(directory.Sync.NameBound, listing.NameBound)
+		}
+		if listing.MaxKeyLength > 0 {
+			namespace.RecordListedKey(txn, directory, listing.MaxKeyLength)
 		}
 		if becomesListed || hasAdvanced || !directory.Covers(listing.Coverage) {
 			directory.Sync.Coverage |= listing.Coverage

@@ -32,6 +32,8 @@ type Subdirectory struct {
 	NeedsMetadata bool
 	// HasOwnPermissions says that Attributes are those of the prefix's marker.
 	HasOwnPermissions bool
+	// StartsListing creates the directory with namespace.CoverageEvents. If it exists already, its id is not returned.
+	StartsListing bool
 }
 
 // SubdirectoryBatch is the request of AddSubdirectories.
@@ -61,6 +63,10 @@ type Listing struct {
 	IsLast   bool
 	// Marker, if set, says that this and earlier listings have every key of the directory up to it.
 	Marker string
+	// NameBound raises that of the directory.
+	NameBound string
+	// MaxKeyLength, if not 0, is that of the keys below the directory.
+	MaxKeyLength int
 }
 
 // ListingBatch is the request of ApplyListings.
@@ -106,6 +112,8 @@ type EntrySummary struct {
 	NeedsMetadata bool
 	// OtherNames lists the hard links of the entry. Only GetSummary sets it.
 	OtherNames []string
+	// DefersMetadata is the result of that method of namespace.Directory.
+	DefersMetadata bool
 }
 
 // EntrySummaries is a list of entries in name order.

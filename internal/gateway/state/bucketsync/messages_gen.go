@@ -88,8 +88,8 @@ func (z *EntrySummaries) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Location")
@@ -112,6 +112,7 @@ func (z *EntrySummary) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.OtherNames {
 		o = msgp.AppendString(o, z.OtherNames[za0001])
 	}
+	o = msgp.AppendBool(o, z.DefersMetadata)
 	return
 }
 
@@ -193,6 +194,14 @@ func (z *EntrySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DefersMetadata, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DefersMetadata")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -211,6 +220,7 @@ func (z *EntrySummary) Msgsize() (s int) {
 	for za0001 := range z.OtherNames {
 		s += msgp.StringPrefixSize + len(z.OtherNames[za0001])
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -689,8 +699,8 @@ func (z *ListedObject) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Listing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -711,6 +721,8 @@ func (z *Listing) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsLast)
 	o = msgp.AppendString(o, z.Marker)
+	o = msgp.AppendString(o, z.NameBound)
+	o = msgp.AppendInt(o, z.MaxKeyLength)
 	return
 }
 
@@ -776,6 +788,22 @@ func (z *Listing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NameBound, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NameBound")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxKeyLength, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxKeyLength")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -794,7 +822,7 @@ func (z *Listing) Msgsize() (s int) {
 	for za0001 := range z.Objects {
 		s += z.Objects[za0001].Msgsize()
 	}
-	s += z.Coverage.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Marker)
+	s += z.Coverage.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Marker) + msgp.StringPrefixSize + len(z.NameBound) + msgp.IntSize
 	return
 }
 
@@ -967,8 +995,8 @@ func (z *MetadataBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Subdirectory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Parent")
@@ -986,6 +1014,7 @@ func (z *Subdirectory) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.NeedsMetadata)
 	o = msgp.AppendBool(o, z.HasOwnPermissions)
+	o = msgp.AppendBool(o, z.StartsListing)
 	return
 }
 
@@ -1049,6 +1078,14 @@ func (z *Subdirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StartsListing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartsListing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1069,7 +1106,7 @@ func (z *Subdirectory) Msgsize() (s int) {
 	} else {
 		s += z.Attributes.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

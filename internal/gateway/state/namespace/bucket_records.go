@@ -148,6 +148,10 @@ type DirectorySync struct {
 	IsMovePending bool
 	// FormerPrefix is the Prefix before a pending Move.
 	FormerPrefix string
+	// NameBound is set once the first listing has needed a second page. HasLateNames is set if tableLateName has rows
+	// of the directory. See partial_listing.go.
+	NameBound    string
+	HasLateNames bool
 }
 
 // UncheckedPrefix says that a directory had Prefix when it or an ancestor was renamed without a complete check for deleted keys.

@@ -297,8 +297,8 @@ func (z *DirectoryRecords) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint8(o, uint8(z.Coverage))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -335,6 +335,8 @@ func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsMovePending)
 	o = msgp.AppendString(o, z.FormerPrefix)
+	o = msgp.AppendString(o, z.NameBound)
+	o = msgp.AppendBool(o, z.HasLateNames)
 	return
 }
 
@@ -549,6 +551,22 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NameBound, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NameBound")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasLateNames, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLateNames")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -572,7 +590,7 @@ func (z *DirectorySync) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Move.Stamp.Msgsize() + msgp.BoolSize
 	}
-	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.FormerPrefix)
+	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.FormerPrefix) + msgp.StringPrefixSize + len(z.NameBound) + msgp.BoolSize
 	return
 }
 

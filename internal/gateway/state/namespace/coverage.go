@@ -12,8 +12,8 @@ import (
 func (d *Directory) Covers(coverage Coverage) bool { return d.Sync.Coverage&coverage == coverage }
 
 // makeDirectorySync returns the state of a new subdirectory of parent.
-func makeDirectorySync(parent *Directory, listed bool) DirectorySync {
-	state := DirectorySync{Order: PrefixOrder{ParentWalkCount: parent.Sync.WalkCount}}
+func makeDirectorySync(parent *Directory, listed bool, coverage Coverage) DirectorySync {
+	state := DirectorySync{Coverage: coverage, Order: PrefixOrder{ParentWalkCount: parent.Sync.WalkCount}}
 	if listed {
 		state.Coverage = CoverageAll
 	} else if parent.Covers(CoverageSubtreeEvents) {

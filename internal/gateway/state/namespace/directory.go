@@ -64,6 +64,13 @@ func PutDirectory(txn *statemachine.Txn, directory *Directory) {
 // NewDirectoryEntry sends the record of a new directory to its home, and returns its entry, which
 // the caller stores.
 func NewDirectoryEntry(txn *statemachine.Txn, parent *Directory, name string, attributes model.Attributes, listed bool) *Entry {
+	return NewCoveredDirectoryEntry(txn, parent, name, attributes, listed, 0)
+}
+
+// NewCoveredDirectoryEntry is NewDirectoryEntry for a directory that has at least coverage from its start.
+func NewCoveredDirectoryEntry(
+	txn *statemachine.Txn, parent *Directory, name string, attributes model.Attributes, listed bool, coverage Coverage,
+) *Entry {
 	prefix := parent.GetKey(name, model.KindDirectory)
 	location := model.Location{Directory: parent.ID, Name: name}
 	home := model.GetPrefixShard(prefix, txn.ShardCount)
@@ -73,7 +80,7 @@ func NewDirectoryEntry(txn *statemachine.Txn, parent *Directory, name string, at
 		ID: entry.Stat.Inode, Location: location, Prefix: prefix, Listed: listed,
 		Correction: parent.selectCorrection(txn, attributes),
 		KeyLimit:   parent.KeyLimit, TouchTime: txn.Time, SuffixBound: suffixBoundStep,
-		Sync: makeDirectorySync(parent, listed),
+		Sync: makeDirectorySync(parent, listed, coverage),
 	})
 	return entry
 }

@@ -49,18 +49,15 @@ func scanDirectory(view *statemachine.View, query *DirectoryQuery) (*ScannedEntr
 	if err != nil {
 		return nil, err
 	}
-	if !directory.Listed {
-		return nil, errUnlisted
-	}
 	scanned := &ScannedEntries{}
-	ScanEntries(view, directory.ID, query.Request.After, func(location model.Location, value []byte) bool {
+	directory.scanInListingOrder(view, query.Request.After, func(location model.Location, value []byte) bool {
 		header := DecodeEntryHeader(value)
 		if header.NeedsMetadata {
 			switch entry := DecodeEntry(location, value); {
-			case entry.IsUnverified():
-				header.NeedsMetadata, header.Stat.Kind = false, getListedKind(header.Stat.Size)
-			case entry.IsUnreadable() && entry.IsDirectory():
+			case entry.IsDirectory() && (entry.IsUnreadable() || directory.DefersMetadata(entry)):
 				header.NeedsMetadata = false
+			case directory.DefersMetadata(entry):
+				header.NeedsMetadata, header.Stat.Kind = false, getListedKind(header.Stat.Size)
 			case entry.IsUnreadable():
 				header.NeedsMetadata, header.Stat.Kind = false, 0 // It can be a symlink.
 			}
@@ -78,6 +75,10 @@ func scanDirectory(view *statemachine.View, query *DirectoryQuery) (*ScannedEntr
 		}
 		return err == nil && !scanned.More
 	})
+	if !directory.Listed && len(scanned.Entries) == 0 {
+		return nil, errUnlisted
+	}
+	scanned.More = scanned.More || !directory.Listed
 	return scanned, err
 }
 

@@ -82,6 +82,7 @@ func onEntryUnlinked(txn *statemachine.Txn, directory *Directory, entry *Entry, 
 // onDirectoryRemoved runs on the home of an empty directory, before its record is deleted.
 func onDirectoryRemoved(txn *statemachine.Txn, directory *Directory, cause removalCause) {
 	recordRemovedDirectory(txn, directory)
+	deleteLateNames(txn, directory)
 	if marker := LoadMarker(txn, directory.ID); marker != nil {
 		releaseRemovedSource(txn, marker, cause)
 		DeleteEntry(txn, marker)

@@ -66,7 +66,7 @@ var (
 	Lookup = statemachine.NewQuery[FileQuery, Result](420, "namespace.lookup")
 	// GetFile finds an inode; StepRetry gives its next location.
 	GetFile = statemachine.NewQuery[FileQuery, Result](421, "namespace.get_file")
-	// ScanDirectory fails with status.Unlisted until the directory is listed.
+	// ScanDirectory fails with status.Unlisted if the first listing has not reached the next entry.
 	ScanDirectory = statemachine.NewQuery[DirectoryQuery, ScannedEntries](422, "namespace.scan_directory")
 	// GetDirectory returns the record of Request.Directory.
 	GetDirectory = statemachine.NewQuery[DirectoryQuery, Directory](423, "namespace.get_directory")

@@ -109,7 +109,7 @@ func ReadPage(view *statemachine.View, origin *Origin, request *protocol.PageReq
 			return false
 		case entry.State != EntryLive, entry.NeedsMetadata, entry.Provisional != nil: // a lookup may have to wait
 			page.IsExhaustive = false
-			if page.FirstUnverified == "" && entry.IsUnverified() {
+			if page.FirstUnverified == "" && directory.DefersMetadata(entry) {
 				page.FirstUnverified = location.Name
 			}
 		default:

@@ -146,6 +146,11 @@ func raiseTouchTime(txn *statemachine.Txn, touch *Touch) {
 	}
 }
 
+// RecordListedKey counts a key of keyLength at any depth below directory.
+func RecordListedKey(txn *statemachine.Txn, directory *Directory, keyLength int) {
+	recordDescendant(txn, directory, keyLength-len(directory.Prefix))
+}
+
 // RecordListedEntry counts the key length of entry toward directory, without changing the directory's times.
 func RecordListedEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	recordDescendant(txn, directory, measureSuffix(directory, entry))
