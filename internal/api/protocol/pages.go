@@ -69,14 +69,14 @@ type Page struct {
 	Version uint64
 	// FirstUnverified is the least name that the page omits because it is unverified, or "".
 	FirstUnverified string
-	// IsUnlisted means that the lease was refused because the directory's keys have not been imported.
-	IsUnlisted bool
+	// NeedsListing means that the page lacks keys or attributes that a listing of the directory would import.
+	NeedsListing bool
 }
 
 func (r *Page) GetClock() *model.ShardTime { return &r.Clock }
 
-// MutationWithPage ends the lease Release, makes one mutation, and then leases Page. The mutation is in the directory of
-// Page, and is the first of the pointers that is set.
+// MutationWithPage ends the lease Release, makes one mutation, and then leases Page. The mutation is in the directory
+// of Page, and is the first of the pointers that is set.
 type MutationWithPage struct {
 	Release    ReadLease
 	Page       PageRequest

@@ -267,7 +267,7 @@ func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Next)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendString(o, z.FirstUnverified)
-	o = msgp.AppendBool(o, z.IsUnlisted)
+	o = msgp.AppendBool(o, z.NeedsListing)
 	return
 }
 
@@ -433,9 +433,9 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsUnlisted, bts, err = msgp.ReadBoolBytes(bts)
+		z.NeedsListing, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsUnlisted")
+			err = msgp.WrapError(err, "NeedsListing")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

@@ -1,8 +1,11 @@
 package remote
 
 import (
+	"time"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // A program such as `grep -r` or `tar c` reads the files of a listing in order. The host then fetches the first block
@@ -13,6 +16,9 @@ const (
 	maxReadGap = 4
 	// maxUpcomingFileCount leaves half of the prefetch slots to the files that are open.
 	maxUpcomingFileCount = maxPrefetchCount / 2
+	// After minTreeReadLength reads in sequence, a walk fetches the first files of readWalkWindow directories.
+	minTreeReadLength = 4
+	readWalkWindow    = 4
 )
 
 // contentReadAhead follows one sequence of reads, also from one page or directory to the next.
@@ -22,6 +28,24 @@ type contentReadAhead struct {
 	index, fetchedIndex int
 	// length counts the steps of the sequence.
 	length int
+	// readTime is that of the last step, on clock.Now.
+	readTime time.Duration
+}
+
+// isReadingTree reports whether the program that walks a tree probably reads its files.
+func (t *pageTable) isReadingTree() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.content.length >= minTreeReadLength && clock.Now()-t.content.readTime < scanTimeout
+}
+
+// selectFirstFiles returns up to count of entries, whose first blocks have about byteCount bytes at most.
+func selectFirstFiles(entries []protocol.PageEntry, count int, byteCount int64) []protocol.PageEntry {
+	end := 0
+	for ; end < min(count, len(entries)) && byteCount > 0; end++ {
+		byteCount -= int64(min(entries[end].Snapshot.Stat.Size, largeBlockBytes))
+	}
+	return entries[:end]
 }
 
 // recordRead returns the entries to fetch at the open of the one at index of page. cacheBytes is the cache's capacity.
@@ -36,14 +60,19 @@ func (r *contentReadAhead) recordRead(page *leasedPage, index int, cacheBytes in
 	default:
 		r.length, r.fetchedIndex = 0, 0
 	}
-	r.page, r.index = page, index
+	r.page, r.index, r.readTime = page, index, clock.Now()
 	entries, start := page.reply.Entries, max(r.fetchedIndex, index+1)
-	end, limit := index+1, min(index+1+min(2*r.length, maxUpcomingFileCount), len(entries))
-	for remainingBytes := cacheBytes / 4; end < limit && remainingBytes > 0; end++ {
-		remainingBytes -= int64(min(entries[end].Snapshot.Stat.Size, largeBlockBytes))
-	}
-	r.fetchedIndex = max(start, end)
+	upcoming := selectFirstFiles(entries[index+1:], min(2*r.length, maxUpcomingFileCount), cacheBytes/4)
+	r.fetchedIndex = max(start, index+1+len(upcoming))
 	return entries[start:r.fetchedIndex]
+}
+
+// prefetchFirstFiles follows the arrival of page, which a walk has requested ahead.
+func (c *Client) prefetchFirstFiles(page *protocol.Page) {
+	if c.pages.isReadingTree() {
+		count, byteCount := maxUpcomingFileCount/2, c.config.CacheBytes/4/readWalkWindow
+		c.prefetchFiles(page.Lease.Directory, selectFirstFiles(page.Entries, count, byteCount))
+	}
 }
 
 // prefetchFiles starts to load the first block of each of entries, which are in directory.

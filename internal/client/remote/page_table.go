@@ -199,7 +199,7 @@ func (t *pageTable) addPage(state *pagedDirectory, page *leasedPage) {
 		// If all its entries were unverified, the next request has them verified.
 		if reply.FirstUnverified != "" && !page.request.Verifies && state.isScanned {
 			t.meetsUnverified = true
-		} else if !reply.IsUnlisted {
+		} else if !reply.NeedsListing {
 			state.hitCount = 0
 			state.recordChange()
 		}

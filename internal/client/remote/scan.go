@@ -147,6 +147,8 @@ func (c *Client) requestMissingPage(state *pagedDirectory, name string, page *le
 		if first := page.reply.FirstUnverified; first != "" && name >= first && !page.request.Verifies {
 			c.pages.meetsUnverified = true
 			c.requestScanPage(state, name, protocol.MaxLeasedEntryCount)
+		} else if page.reply.NeedsListing && page.isReadAhead.Load() { // The listing has followed it.
+			c.requestScanPage(state, name, firstPageLength)
 		}
 	case len(state.pages) == 0:
 		c.requestScanPage(state, name, cmp.Or(state.pageLength, firstPageLength))

@@ -77,6 +77,9 @@ func (c *Client) readTreeAhead(directory model.InodeID) (window int) {
 // getWindowLimit returns the window for a walk whose steps take stepDuration. A first import takes far longer than a
 // lease, so it gets the whole window.
 func (c *Client) getWindowLimit(stepDuration time.Duration) int {
+	if c.pages.isReadingTree() {
+		return readWalkWindow
+	}
 	if importTime := time.Duration(c.walks.importTime.Load()); importTime != 0 && clock.Now()-importTime < time.Second {
 		return maxWalkWindow
 	}
@@ -168,10 +171,11 @@ func (c *Client) requestFirstPageAhead(directory model.InodeID) {
 	page.isReadAhead.Store(true)
 	isStarted := c.pageCalls.TryGo(func() error {
 		c.sendPageRequest(page)
-		if page.reply.IsUnlisted || page.reply.Delay > walkLeadTime {
+		c.prefetchFirstFiles(page.reply)
+		if page.reply.NeedsListing || page.reply.Delay > walkLeadTime {
 			c.walks.importTime.Store(int64(clock.Now()))
 		}
-		if page.reply.IsUnlisted {
+		if page.reply.NeedsListing {
 			// The program's own listing reports any error.
 			_, _ = Call(c.NewCallContext(), c, mountrpc.ReadDirectory, &protocol.ReadDirectoryRequest{
 				Directory: directory, Limit: firstPageLength, AcceptsEmptyPage: true,

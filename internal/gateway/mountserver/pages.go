@@ -38,7 +38,7 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 	if lease.ID == 0 {
 		refusal := &protocol.Page{}
 		if page != nil {
-			refusal.FirstUnverified, refusal.IsUnlisted = page.FirstUnverified, page.IsUnlisted
+			refusal.FirstUnverified, refusal.NeedsListing = page.FirstUnverified, page.NeedsListing
 		}
 		return refusal, err
 	}

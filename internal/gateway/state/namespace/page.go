@@ -91,7 +91,7 @@ func ReadPage(view *statemachine.View, origin *Origin, request *protocol.PageReq
 		return &protocol.Page{}
 	}
 	if !directory.Listed { // The check that a page schedules would have to list the directory.
-		return &protocol.Page{IsUnlisted: true}
+		return &protocol.Page{NeedsListing: true}
 	}
 	page := &protocol.Page{Lease: protocol.ReadLease{Directory: id}, IsExhaustive: true, TouchTime: directory.TouchTime}
 	start, remaining := MakeEntryKey(model.Location{Directory: id, Name: cmp.Or(request.Start, "\x00")}), request.Limit
@@ -111,6 +111,9 @@ func ReadPage(view *statemachine.View, origin *Origin, request *protocol.PageReq
 			page.IsExhaustive = false
 			if page.FirstUnverified == "" && directory.DefersMetadata(entry) {
 				page.FirstUnverified = location.Name
+			}
+			if entry.NeedsMetadata && !entry.IsUnverified() && !entry.IsUnreadable() {
+				page.NeedsListing = true
 			}
 		default:
 			page.Entries = append(page.Entries, makePageEntry(entry))
