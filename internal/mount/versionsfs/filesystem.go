@@ -56,6 +56,7 @@ type node struct {
 type fileSystem struct {
 	fuse.RawFileSystem
 	config Config
+	listed listedVersions
 
 	mutex sync.Mutex
 	// The kernel bounds the nodes, since it keeps each in its own cache, and the descriptions.
@@ -112,9 +113,13 @@ func (fs *fileSystem) Lookup(
 		return fs.fillEntry(key, out)
 	}
 	request := &protocol.VersionRequest{History: fs.makeHistory(&key, header), Name: name}
-	version, err := fs.config.Gateway.FindVersion(request)
-	if err != nil {
-		return fs.config.ConvertError(err)
+	version := fs.listed.findVersion(request)
+	if version == nil {
+		var err error
+		version, err = fs.config.Gateway.FindVersion(request)
+		if err != nil {
+			return fs.config.ConvertError(err)
+		}
 	}
 	key.version = *version
 	return fs.fillEntry(key, out)

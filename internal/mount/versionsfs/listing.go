@@ -54,7 +54,7 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, input *fuse.ReadIn, out *f
 			return fuse.EINTR
 		default:
 		}
-		err := opened.fetchNextPage(fs.config.Gateway)
+		err := fs.fetchNextPage(opened)
 		if err != nil {
 			return fs.config.ConvertError(err)
 		}
@@ -69,11 +69,13 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, input *fuse.ReadIn, out *f
 	return fuse.OK
 }
 
-func (l *listing) fetchNextPage(gateway Gateway) error {
-	page, err := gateway.ListVersions(&protocol.ListVersionsRequest{History: l.history, Cursor: l.nextCursor})
+func (fs *fileSystem) fetchNextPage(l *listing) error {
+	request := &protocol.ListVersionsRequest{History: l.history, Cursor: l.nextCursor}
+	page, err := fs.config.Gateway.ListVersions(request)
 	if err != nil {
 		return err
 	}
+	fs.listed.addPage(request, page.Versions)
 	l.firstOffset += uint64(len(l.entries))
 	l.entries, l.nextCursor, l.hasMore = nil, page.Cursor, page.Cursor != ""
 	for _, version := range page.Versions {
