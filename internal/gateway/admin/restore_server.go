@@ -32,6 +32,9 @@ type restorer struct {
 	reply restoreReply
 }
 
+// restoreConcurrency keys, of about six requests in sequence each, stay below the writes that S3 allows on one prefix.
+const restoreConcurrency = 128
+
 // restoreRetryDuration is how long a key is retried while the store throttles or does not answer.
 const restoreRetryDuration = 15 * time.Second
 
@@ -60,7 +63,7 @@ func (s *Server) serveRestore(ctx context.Context, conn *rpc.Conn, request *rest
 	}
 	if err == nil {
 		files := slices.DeleteFunc(versions, func(version bucket.Version) bool { return strings.HasSuffix(version.Key, "/") })
-		err = runConcurrently(ctx, files, r.restoreSelected)
+		err = runWithLimit(ctx, files, restoreConcurrency, r.restoreSelected)
 	}
 	slices.SortFunc(r.reply.Keys, func(left, right RestoredKey) int { return strings.Compare(left.Key, right.Key) })
 	return &r.reply, err

@@ -110,8 +110,13 @@ func callGateway[Request, Response any](ctx context.Context, c *Client, path str
 
 // runConcurrently calls run for each of items, and returns the first error.
 func runConcurrently[Item any](ctx context.Context, items []Item, run func(context.Context, *Item) error) error {
+	return runWithLimit(ctx, items, itemConcurrency, run)
+}
+
+// runWithLimit is runConcurrently for up to limit items at a time.
+func runWithLimit[Item any](ctx context.Context, items []Item, limit int, run func(context.Context, *Item) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(itemConcurrency)
+	group.SetLimit(limit)
 	for index := range items {
 		group.Go(func() error { return run(ctx, &items[index]) })
 	}
