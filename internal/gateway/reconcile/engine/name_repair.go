@@ -84,18 +84,26 @@ func (e *Engine) CheckOtherKeys(ctx context.Context, location model.Location, ki
 	} else if kind != model.KindDirectory {
 		return false, e.probeSubdirectory(ctx, directory.ID, prefix)
 	}
-	first, err := e.listFirstKeys(ctx, key+"/", 1)
+	const keyCount = 2
+	err = e.runConcurrently(ctx, keyCount, keyCount, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			isKeyless, err = e.checkMarker(ctx, key+"/")
+		} else if !IsReserved(key) {
+			err = e.importIfDifferent(ctx, key, true)
+		}
+		return err
+	})
+	return isKeyless && err == nil, err
+}
+
+// checkMarker imports the marker of prefix if it differs, and reports whether prefix has no key left.
+func (e *Engine) checkMarker(ctx context.Context, prefix string) (isKeyless bool, err error) {
+	first, err := e.listFirstKeys(ctx, prefix, 1)
 	if err != nil {
 		return false, err
 	}
-	hasMarker := len(first) > 0 && first[0].Key == key+"/"
-	if err := e.importIfDifferent(ctx, key+"/", hasMarker); err != nil {
-		return false, err
-	}
-	if IsReserved(key) {
-		return len(first) == 0, nil
-	}
-	return len(first) == 0, e.importIfDifferent(ctx, key, true)
+	hasMarker := len(first) > 0 && first[0].Key == prefix
+	return len(first) == 0, e.importIfDifferent(ctx, prefix, hasMarker)
 }
 
 // CheckOwnKey compares the entry at location with one HEAD: of its key, or of its marker if it is a directory.
