@@ -34,3 +34,6 @@ A process is ruled out if it started before the open, is in another control grou
 its parent's session while the holder has another. A holder that has never forked has no descendants.
 
 **Price.** While a holder that has forked keeps its lost descriptor, the later commands of its shell get `EIO` too. The contract prescribes that.
+
+**The search for heirs** first traced the ancestry of every younger process on the machine. In the full suite two opens after a killed mount then failed after 1.1 and 1.3 s, which matches
+the timeout of an inspection; the cause is inferred. It now reads one file of each process, and traces only those below a possible adopter. A timeout still fences.

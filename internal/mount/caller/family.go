@@ -44,13 +44,43 @@ func (f Family) HasMember(t Thread) bool {
 		mayDescendFromOpener := func(traced lineage) bool {
 			return hasOpenerEnded && len(traced.adoptions) > 0 || traced.mayDescendFrom(f.Opener)
 		}
-		return mayDescendFromOpener(origin) && slices.ContainsFunc(listProcesses(), func(heir Thread) bool {
+		return mayDescendFromOpener(origin) && slices.ContainsFunc(f.listPossibleHeirs(origin), func(heir Thread) bool {
 			// The heir need not have forked: the opener can have left an orphan beside it.
-			isRelated := slices.Contains(origin.ancestry, heir) || f.mayHaveStartedAfterOpen(heir) &&
-				origin.mayBeOrphanBeside(heir, 0)
+			isRelated := slices.Contains(origin.ancestry, heir) || origin.mayBeOrphanBeside(heir, 0)
 			return isRelated && heir.mayHaveDescriptor(f.Inode, f.Device) && mayDescendFromOpener(f.traceLineage(heir))
 		})
 	})
+}
+
+// listPossibleHeirs returns the ancestry of origin, and the processes that started after the open below one of its
+// possible adopters. It reads one file of each process, so that a busy host stays within the timeout.
+func (f Family) listPossibleHeirs(origin lineage) []Thread {
+	heirs := slices.Clone(origin.ancestry)
+	if len(origin.adoptions) == 0 {
+		return heirs
+	}
+	var younger []Thread
+	parentByProcess := map[Thread]Thread{}
+	for _, process := range listProcesses() {
+		stat := process.readStat()
+		parentByProcess[process] = Thread(stat.getNumber(parentField))
+		if stat.getStartTime()+clockTick >= f.OpenTime {
+			younger = append(younger, process)
+		}
+	}
+	highestAdopter := origin.adoptions[len(origin.adoptions)-1].parent
+	hasInit := slices.ContainsFunc(origin.adoptions, func(suspect adoption) bool { return suspect.parent.isInit() })
+	for _, process := range younger {
+		// A chain that breaks, because a process has ended during the scan, rules nothing out.
+		ancestor := process
+		for depth := 0; ancestor > 1 && ancestor != highestAdopter && depth < maxAncestorCount; depth++ {
+			ancestor = parentByProcess[ancestor]
+		}
+		if hasInit || ancestor != 1 {
+			heirs = append(heirs, process)
+		}
+	}
+	return heirs
 }
 
 func (f Family) mayHaveStartedAfterOpen(process Thread) bool {

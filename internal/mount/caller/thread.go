@@ -135,6 +135,7 @@ func (t Thread) readFile(name string) []byte {
 // The numbers of fields in proc_pid_stat(5).
 const (
 	stateField       = 3
+	parentField      = 4
 	sessionField     = 6
 	flagsField       = 9
 	childFaultsField = 11
