@@ -47,7 +47,7 @@ func (f Family) HasMember(t Thread) bool {
 		return mayDescendFromOpener(origin) && slices.ContainsFunc(f.listPossibleHeirs(origin), func(heir Thread) bool {
 			// The heir need not have forked: the opener can have left an orphan beside it.
 			isRelated := slices.Contains(origin.ancestry, heir) || origin.mayBeOrphanBeside(heir, 0)
-			return isRelated && heir.mayHaveDescriptor(f.Inode, f.Device) && mayDescendFromOpener(f.traceLineage(heir))
+			return isRelated && mayDescendFromOpener(f.traceLineage(heir)) && heir.mayHaveDescriptor(f.Inode, f.Device)
 		})
 	})
 }
