@@ -1,6 +1,6 @@
 # The gateways on the way to the peak
 
-At 0.5x the gateways used 240 µs for each file call, and 1x allows 160. **That budget is missed.** The changes below save about a tenth. No run reached more than
+At 0.5x the gateways used 240 µs for each file call, and 1x allows 160. **That budget is missed.** The changes below save 5 to 9%. No run reached more than
 0.25x of the whole mix: they had 6 cores of a machine with a load average of 50 to 200, and hosts that bypass FUSE.
 
 ## Where the CPU goes
@@ -29,6 +29,9 @@ the three gateways its own build, at `--uniform-keys --load 0.12`. The builds ro
 | The index of the disk cache without an allocation for each entry | Not measured. A full one had over a million objects |
 | Followers copy writes without a second hash table; fewer goroutines, with one growth of the stack; no plan for a handover without a waiter | Not measured alone. They were 1.0, 1.4 and 0.4% of the profile |
 | A watch of an entry that is already on its way to the disk waits for no further sync | Not measured |
+
+A create with its save and export, at 1,500 a second, cost 1,621, 1,519 and 1,579 µs at the start, and 1,572, 1,492 and 1,413 afterwards, in alternating runs at a load average of 200.
+That includes the changes of others to RPC and lookups. Its budget of 950 µs is missed.
 
 An earlier attempt with `MADV_COLLAPSE` had reached 60% of the heap and gained 1 to 2%. The advice covers 87% of the process and copies nothing.
 
@@ -73,6 +76,7 @@ So the protocol allows 500 cycles a second, and the wait for processors and the 
 Batches of 0.5 s instead of 0.4 s save 74 imports a second at 1x, or $35 a day, and an import that replaces the check of its name $12. That leaves about $3,050, so **$3,000 is missed**.
 All three figures are computed. An export delay of 0.45 s would save $48 more, but takes 0.2 s of the 0.4 s that remain below the limit of the lag.
 
-## A gateway's kill
+## Faults
 
 `bench failover --hosts 24 --load 0.08`, once: no file or object operation failed, and the slowest took 1.17 s.
+Three runs of `verify` after these changes had 98,363 operations, 34 faults and no violation.

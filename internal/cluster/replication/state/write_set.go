@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
@@ -94,7 +93,8 @@ func ApplyWrites(txn kv.Txn, encoded, entry []byte) {
 		flags, key, literal := presence(encoded[writeHeaderBytes-1]), encoded[writeHeaderBytes:keyEnd], encoded[keyEnd:literalEnd]
 		var value []byte
 		if encoded = encoded[literalEnd:]; flags&flagHasSpan != 0 {
-			value = slices.Concat(literal[:readUint32(0)], entry[readUint32(4):][:readUint32(8)], literal[readUint32(0):])
+			pieces := [][]byte{literal[:readUint32(0)], entry[readUint32(4):][:readUint32(8)], literal[readUint32(0):]}
+			value = bytes.Join(pieces, nil) // Unlike slices.Concat, it does not clear the memory first.
 			encoded = encoded[spanBytes:]
 		} else if len(literal) > maxArenaValueBytes {
 			value = bytes.Clone(literal)
