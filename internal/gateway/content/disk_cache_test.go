@@ -166,3 +166,28 @@ func TestExtentEvictedFromMemoryIsReadFromDisk(t *testing.T) {
 		service.bucket = nil // A second GET would panic.
 	}
 }
+
+func TestOnlyRangesThatHostsCanReadAgainMoveToTheDisk(t *testing.T) {
+	const busyQueueLength = 100
+	for _, test := range []struct {
+		name                   string
+		length, queueLength    int
+		readCount              uint64
+		isReplaced, isExpected bool
+	}{
+		{name: "read", length: 100, readCount: 1, queueLength: busyQueueLength, isExpected: true},
+		{name: "replaced", length: 100, readCount: 5, isReplaced: true},
+		{name: "small export", length: 100},
+		{name: "large export", length: minDiskEntryBytes, isExpected: true},
+		{name: "large export to a busy disk", length: minDiskEntryBytes, queueLength: busyQueueLength},
+	} {
+		cache, evicted := newTestDiskCache(t, 10), &cachedRange{data: make([]byte, test.length)}
+		for index := range test.queueLength {
+			cache.enqueueWrite(diskWrite{key: makeRangeKey(index), data: []byte{1}})
+		}
+		evicted.readCount.Store(test.readCount)
+		evicted.isReplaced.Store(test.isReplaced)
+		evicted.moveToDisk(makeRangeKey(-1), cache)
+		require.Equal(t, test.isExpected, len(cache.queue) > test.queueLength, test.name)
+	}
+}
