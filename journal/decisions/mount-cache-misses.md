@@ -54,6 +54,12 @@ CPU time in the first 2.5 s, and `stat` p99 stayed near 1 s for 4 s. A mount now
 | `FOPEN_NOFLUSH` for readers | A close must release the process's POSIX locks, which may be taken after the open |
 | One lease for all gateways | With 3 gateways, separate renewals are 0.2% of the calls |
 
+## A saturated core
+
+With 128 running actions of a kind on each saturated core, a call cost 323 µs. The monitor thread took 10% of that. Replies were late, so the mount
+expired entries, and opens asked the gateway again. With 16, the limit that each of 16 cores has, it cost 237 µs, against 279 below saturation.
+A timer slack of 400 µs for the monitor thread then gained nothing, with or without saturation.
+
 ## The floor
 
 Kernel work and Go's scheduler are half of the cost, and follow from the 7 wake-ups of an action. At 180 µs, a mount without any logic of its own
