@@ -66,7 +66,8 @@ func TestChecksBeyondTheirRateDelayNoLookupAndAreReported(t *testing.T) {
 	f := startMinimalCluster(t, "--check-rate=1")
 	f.waitForMeasuredFeed()
 	const lookUpAbsentNames = "for index in $(seq 200); do test ! -e absent$index; done"
-	f.hosts[0].runScript("ls; " + lookUpAbsentNames)
+	f.runTool("import", f.directory) // The check of a host's own listing would cover all the names.
+	f.hosts[0].runScript(lookUpAbsentNames)
 	f.waitUntil(func() error {
 		return checkMetric(f.cluster.Info.Gateways[0].DebugAddress, "duplexfs_unstored_name_checks", 0)
 	})

@@ -88,16 +88,20 @@ func TestScanHealsLostEventsWithOneCheckForEachDirectory(t *testing.T) {
 func TestScanOfUnverifiedFilesShowsTheirOwnPermissions(t *testing.T) {
 	const keyCount = 700
 	f := startClusterWithoutEagerImports(t, "755")
-	f.importFromEvents(keyCount, func() {
-		for index := range keyCount {
-			if key := fmt.Sprintf("in/%03d", index); index%7 == 0 {
-				f.putObjectWithUserMetadata(key, "body", privateFileMetadata)
-			} else {
-				f.putObject(key, "body")
+	previousCount, writtenCount := f.readCounter("duplexfs_unverified_imports_total"), 0
+	// A scan of the bucket can import some keys with requests.
+	for f.readCounter("duplexfs_unverified_imports_total")-previousCount < keyCount {
+		require.Less(t, writtenCount, 10*keyCount, "too few keys are imported from their events")
+		for range 10 {
+			f.putObjectWithUserMetadata(fmt.Sprintf("in/%04d", writtenCount), "body", privateFileMetadata)
+			for index := 1; index < 10; index++ {
+				f.putObject(fmt.Sprintf("in/%04d", writtenCount+index), "body")
 			}
+			writtenCount += 10
 		}
-	})
-	require.Equal(t, "100 -rw-------\n600 -rw-r--r--",
+		f.waitForQueuedEvents(0)
+	}
+	require.Equal(t, fmt.Sprintf("%d -rw-------\n%d -rw-r--r--", writtenCount/10, writtenCount/10*9),
 		f.hosts[0].runScript("ls -l in | grep ^- | cut -c1-10 | LC_ALL=C sort | uniq -c | sed 's/^ *//'"))
 }
 
