@@ -114,7 +114,9 @@ func runConcurrently[Item any](ctx context.Context, items []Item, run func(conte
 }
 
 // runWithLimit is runConcurrently for up to limit items at a time.
-func runWithLimit[Item any](ctx context.Context, items []Item, limit int, run func(context.Context, *Item) error) error {
+func runWithLimit[Item any](
+	ctx context.Context, items []Item, limit int, run func(context.Context, *Item) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(limit)
 	for index := range items {

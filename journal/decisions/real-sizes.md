@@ -1,0 +1,27 @@
+# Documents of real sizes
+
+**Problem.** A save above 128 KiB was a commit, a chunk file on a majority, and another commit, in sequence. It cost the gateways about 20 ms of CPU with its export.
+**The target of 70% of the disk's limit with `--size-divisor 1` was not measured:** that needs 800 MB/s from a disk that other work shared.
+
+| Change | Effect |
+|---|---|
+| The bytes are sent while the record commits, and that commit is never paced | One commit less in sequence. A replica keeps such a file for 2 s without a record. A writer whose commit took over 1 s starts again under a new id, in the old order. |
+| The gateway keeps the last 32 MiB of the chunks that it has received, other than full ones | The export reads no file, and the content cache shares that buffer. Reading back and copying had been 9.5% and 5.5% of the gateways' profile. |
+| Replicas reuse the buffers of chunks | Not measured alone |
+
+200 saves and first reads of 700 KB by one process, 3 gateways and one store node on 4 cores, three alternating runs. The load average was 200 to 280, so only the first
+column suggests a gain. The first run of the old version met a stall.
+
+| | Save p50, ms | Save p99, ms | Gateways' CPU for each document, ms |
+|---|---|---|---|
+| Before | 17.7, 12.8, 11.8 | 560, 23, 24 | 47, 23, 19 |
+| With the first change, and other work of that hour | 9.9, 10.2, 11.2 | 21, 23, 27 | 17, 18, 19 |
+| With all three | 9.7, 11.5, 11.0 | 46, 22, 23 | 16, 19, 19 |
+
+A first read took 2.8 to 3.3 ms at the median in all nine.
+
+## Not built
+
+- **Preallocated segments.** [An earlier prototype](../chunks.md) saved 1.2 ms for each chunk. Creating, renaming and syncing the directory of a chunk were about 4% of the
+  gateways' profile, and its write and sync 12%. Segments need an index, recovery of a torn tail and a new format, and write as many bytes, which is the limit at this load.
+- **One command.** The save could create the chunk's record itself. Its commit must still follow the bytes, so that would save CPU (an estimated 0.1 of 19 ms) and no time.
