@@ -14,14 +14,20 @@ func TestGrowReplaceAndShrinkUnderLoad(t *testing.T) {
 	s.waitUntilHealthy()
 	stopAndCheck := startLoad(t, s.addHost("writer").startMount())
 
-	for range 4 {
+	for range 3 {
 		s.operator, _ = s.addGateway()
 	}
 	overview := s.waitUntilHealthy()
-	require.Len(t, overview.Nodes, 7)
+	require.Len(t, overview.Nodes, 6)
 	for _, node := range overview.Nodes {
 		// Zones restrict moves, so counts can differ by one within each zone and between each two.
-		require.InDelta(t, 5*float64(overview.ShardCount)/7, node.ReplicaCount, 3, "%+v", overview)
+		require.InDelta(t, 5*float64(overview.ShardCount)/6, node.ReplicaCount, 3, "%+v", overview)
+	}
+	s.operator, _ = s.addGateway()
+	overview = s.waitUntilHealthy()
+	require.Len(t, overview.Nodes, 7)
+	for _, node := range overview.Nodes {
+		require.Equal(t, overview.ShardCount, node.ReplicaCount)
 	}
 
 	second.terminate(syscall.SIGKILL)
