@@ -17,7 +17,7 @@ type Class uint8
 const (
 	// ClassLockHolder has the calls that other hosts can be waiting for.
 	ClassLockHolder Class = iota
-	// ClassImport has the imports of received events, which would otherwise time out and be received again.
+	// ClassImport has the imports of received events.
 	ClassImport
 	// ClassFeed has the receipt of events.
 	ClassFeed
@@ -30,7 +30,7 @@ const (
 )
 
 var classWeights = [classCount]time.Duration{
-	ClassLockHolder: 4, ClassImport: 4, ClassFeed: 2, ClassHost: 1, ClassCheck: 1, ClassMove: 1,
+	ClassLockHolder: 4, ClassImport: 2, ClassFeed: 2, ClassHost: 1, ClassCheck: 1, ClassMove: 1,
 }
 
 const (
@@ -48,6 +48,8 @@ const (
 	// With these factors, about one pass in five exceeds the target.
 	budgetGrowth = 1.05
 	budgetDecay  = 0.8
+	// No events are received while maxWaitingImportCount imports wait. They would time out, and be received again.
+	maxWaitingImportCount = 128
 	// Once a class has maxWaiterCount waiters, each flow that has its share of them is refused.
 	maxWaiterCount = 1 << 14
 )
@@ -245,6 +247,10 @@ func (g *Gate) admitWaiters() {
 func (g *Gate) selectClass() (selected Class, exists bool) {
 	for class := range classCount {
 		queue := &g.classes[class]
+		if class == ClassFeed && len(g.classes[ClassImport].waiters) >= maxWaitingImportCount {
+			queue.startTag = max(queue.startTag, g.virtualTime) // It saves no share for later.
+			continue
+		}
 		if !queue.isEmpty() && (!exists || queue.startTag < g.classes[selected].startTag) {
 			selected, exists = class, true
 		}

@@ -163,3 +163,13 @@ func TestGateLimitsBeforeALongPassHasEnded(t *testing.T) {
 	g.measureDelay = func() time.Duration { return <-passEnd }
 	require.Eventually(t, func() bool { return !g.IsOpen() }, time.Minute, time.Millisecond)
 }
+
+func TestNoEventsAreReceivedWhileImportsHaveABacklog(t *testing.T) {
+	g := newExhaustedGate()
+	imports := queueWaiters(t, g, ClassImport, "claims/", testCost, maxWaitingImportCount+100)
+	receives := queueWaiters(t, g, ClassFeed, "", testCost, 100)
+	finishPasses(g, lateDelay, 10)
+	require.Equal(t, []int{100, 0}, []int{countAdmitted(imports), countAdmitted(receives)})
+	finishPasses(g, lateDelay, 10)
+	require.InDelta(t, 50, countAdmitted(receives), 2)
+}
