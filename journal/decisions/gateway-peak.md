@@ -78,5 +78,12 @@ All three figures are computed. An export delay of 0.45 s would save $48 more, b
 
 ## Faults
 
-`bench failover --hosts 24 --load 0.08`, once: no file or object operation failed, and the slowest took 1.17 s.
+`bench failover --hosts 24` kills a gateway. No file or object operation failed in any run. The slowest may take 1.5 s.
+
+| Load, store profile | Load average of the machine | Slowest action, s |
+|---|---|---|
+| 0.08x, `local` | 140 | 1.17 |
+| 0.08x, `s3` | 350 to 620 | **7.7**. Calls were slow for 8 s after the kill. Starvation is likely, but was not traced |
+| 0.06x, `s3`, twice | 160 to 230 | 1.39 and 1.39; 1.90 for the build before these changes, in between |
+
 Three runs of `verify` after these changes had 98,363 operations, 34 faults and no violation.
