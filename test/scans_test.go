@@ -2,7 +2,6 @@ package test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,31 +57,36 @@ for index, name in enumerate(names):
     require_equal(os.listdir(local + "tree/" + name), ["new" if is_changed else "old"])`)
 }
 
-func TestScanHealsLostEventsWithOneCheckForEachDirectory(t *testing.T) {
-	const directoryCount, filesPerDirectory = 4, 150
+func TestScanHealsLostEventsWithoutACheckOfEachFile(t *testing.T) {
+	const directoryCount, filesPerDirectory = 40, 20
 	f := startMinimalCluster(t, "--scan-rate=1")
-	putObjects := func(step int, body string) {
-		for index := 0; index < directoryCount*filesPerDirectory; index += step {
+	putObjects := func(first, step int, body string) {
+		for index := first; index < directoryCount*filesPerDirectory; index += step {
 			f.putObject(fmt.Sprint(index/filesPerDirectory, "/", index), body)
 		}
 	}
-	putObjects(1, "x")
+	putObjects(0, 1, "x")
 	f.waitForQueuedEvents(0)
 	f.runTool("import", f.directory)
 	f.waitForMeasuredFeed()
 	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
-	putObjects(filesPerDirectory/3, "xx")
+	putObjects(filesPerDirectory/2, filesPerDirectory, "xx")
 	f.setStoreFaults(control.Faults{})
-	previousCount := f.readCounter("duplexfs_name_checks_total")
+	const scan = "find . -type f -size 2c | wc -l"
+	f.hosts[0].runScript(scan + "; sleep 2") // A host reports what pages have answered within 1 s.
 	f.waitUntil(func() error {
-		count := len(strings.Fields(f.hosts[0].runScript("find . -type f -size 2c; sleep 1")))
-		if count != 3*directoryCount {
-			return fmt.Errorf("%d files have the size of the lost PUT, expected %d", count, 3*directoryCount)
+		return checkMetric(f.cluster.Info.Gateways[0].DebugAddress, "duplexfs_unstored_name_checks", 0)
+	})
+	f.restartFirstGateway() // It makes the checks due.
+	f.waitUntil(func() error {
+		if count := f.readCounter("duplexfs_name_checks_total"); count < directoryCount {
+			return fmt.Errorf("%d checks have started, expected at least %d", count, directoryCount)
 		}
 		return nil
 	})
-	// A directory can also count as the last name of a path.
-	require.LessOrEqual(t, f.readCounter("duplexfs_name_checks_total")-previousCount, 2*(directoryCount+2))
+	f.waitForOutput(f.startProcess(0), scan, fmt.Sprint(directoryCount))
+	// After a restart the host reports the listings again, and the names that the gateway has answered itself.
+	require.Less(t, f.readCounter("duplexfs_name_checks_total"), directoryCount*filesPerDirectory/2)
 }
 
 func TestScanOfUnverifiedFilesShowsTheirOwnPermissions(t *testing.T) {
