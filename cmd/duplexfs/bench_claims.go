@@ -34,7 +34,11 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 		// Pinning saves a third of the CPU time of mounts and generator, but one core could not carry a busy mount.
 		// See journal/decisions/pinned-hosts.md.
 		if !command.Flags().Changed("pin-hosts") {
-			config.PinsHosts = config.PinnedCoreCount > 0 || config.IsolatesHosts || len(info.Mounts) > 2*runtime.NumCPU()
+			hasManyMounts := len(info.Mounts) > 2*runtime.NumCPU()
+			config.PinsHosts = hasManyMounts || config.PinnedCoreCount > 0 || config.IsolatesHosts
+		}
+		if !command.Flags().Changed("isolate-hosts") {
+			config.IsolatesHosts = config.PinsHosts
 		}
 		if startAt != 0 {
 			config.StartTime = time.Unix(startAt, 0)
@@ -59,11 +63,8 @@ func addClaimsBenchmark(command *cobra.Command, run func(context.Context, claims
 	flags.BoolVar(&config.PinsHosts, "pin-hosts", false,
 		"run each mount, and the calls of its host, on one core (default true with over 2 mounts per core)")
 	flags.IntVar(&config.PinnedCoreCount, "pinned-cores", 0, "number of cores that pinned hosts share (default half)")
-	// On 6 cores this saved the gateway a tenth of its CPU time. It is off because neither side can then use the
-	// idle cores of the other, so use it with a --pinned-cores that suits the load.
-	// See journal/decisions/pinned-hosts.md.
 	flags.BoolVar(&config.IsolatesHosts, "isolate-hosts", false,
-		"keep all other processes off the cores of pinned hosts")
+		"keep all other processes off the cores of pinned hosts (default true if they are pinned)")
 	flags.BoolVar(&config.Sparse, "sparse", false, "prepare only the documents that the schedule uses; implied without enough --seed-objects")
 	flags.BoolVar(&config.SkipPreparation, "skip-preparation", false, "do not list the directories first, because an earlier run has")
 	flags.IntVar(&config.GeneratorCount, "generators", 1, "number of processes that share the load, each with its own mounts")
@@ -84,7 +85,7 @@ func init() {
 	target := addClaimsBenchmark(command, func(ctx context.Context, config claims.Config) (any, error) {
 		config.InProcessHostCount = inProcessHostCount
 		if inProcessHostCount != 0 && !command.Flags().Changed("pin-hosts") {
-			config.PinsHosts = false
+			config.PinsHosts, config.IsolatesHosts = false, false
 		}
 		results, err := claims.Run(ctx, config)
 		if err != nil {

@@ -48,7 +48,7 @@ CPU time in the first 2.5 s, and `stat` p99 stayed near 1 s for 4 s. A mount now
 | Code in huge pages | 183, 183. ext4's large folios had already mapped 43 of 49 MiB that way |
 | A profile-guided build | 217, 214, for 4 minutes of CPU time in each cold build |
 | Two pollers on a gateway | At 6,000 to 7,500 calls/s the gateway took 5 to 20% more CPU. One thread is an estimated 65% busy at 0.5x, so 1x will need two |
-| No pacing of the poller | `stat` p50 1.0 to 1.6 ms instead of 1.7 to 2.3, for about 3% more CPU on gateway and mount, and the same p99 |
+| No pacing of the poller | `stat` p50 1.0 to 1.6 ms instead of 1.7 to 2.3, for about 3% more CPU on gateway and mount, and the same p99. On 32 cores at 0.45x, one run each: p50 1.5 ms instead of 2.0, p99 10.4 instead of 10.5, gateways 249 µs instead of 237, mounts 240 instead of 221. Pacing stays |
 | One call for a cold claim and its document | It needs the path from the caller's memory. That read can wait for the mount itself, so it cannot bypass the scheduler, and waking the monitor thread costs about as much as the 0.33 calls it saves (estimate) |
 | Directory leases of 4 s | An estimated 0.5 fewer FUSE requests, or 1.5% of all CPU time, but a rename would wait 4 s for a paused host |
 | `FOPEN_NOFLUSH` for readers | A close must release the process's POSIX locks, which may be taken after the open |

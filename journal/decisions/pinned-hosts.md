@@ -25,6 +25,9 @@ and the store there, about four times as much as the mounts' own collections. Fo
 | Shared | 241, 271, 276, 299 | 1.3, 1.4, 1.5, 1.8 | 8.7, 11.1, 9.9, 19.8 |
 | Isolated | 243, 215, 254, 243 | 2.1, 0.9, 1.1, 1.0 | 23.2, 7.6, 9.2, 7.0 |
 
+On 32 cores at 0.45x without pacing, `stat` p99 was 10.4 ms with it, and 23 ms in a noisier run without. **It is the default wherever pinning is.**
+Its price is that neither side can use the other's idle cores.
+
 ## What failed
 
 - **Two of three pinned runs at 0.45x never recovered from a stall.** The limit of 256 running actions of a kind was global, and a worker
