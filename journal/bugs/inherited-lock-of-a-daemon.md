@@ -37,3 +37,7 @@ its parent's session while the holder has another. A holder that has never forke
 
 **The search for heirs** first traced the ancestry of every younger process on the machine. In the full suite two opens after a killed mount then failed after 1.1 and 1.3 s, which matches
 the timeout of an inspection; the cause is inferred. It now reads one file of each process, and traces only those below a possible adopter. A timeout still fences.
+
+The cheaper search still failed `TestPromisesHoldDuringTakeovers/host-takeover-kill` in a full suite at a load average of 200: two opens got `EIO` after 1.3 s each.
+The test alone passed twice, so the timeout as the cause is inferred from that duration. It exists for a read that waits for an `execve`, so it now applies to
+each process of the search, and not to the whole.

@@ -30,9 +30,9 @@ type Family struct {
 	Device uint64
 }
 
-// HasMember reports whether t belongs to f. It is true if /proc cannot rule that out within a timeout.
+// HasMember reports whether t belongs to f. It is true if /proc cannot rule that out, or blocks.
 func (f Family) HasMember(t Thread) bool {
-	return inspectWithTimeout(func() bool {
+	return inspectInSteps(func(finishStep func()) bool {
 		origin := f.traceLineage(t)
 		for _, root := range []Thread{f.Opener, f.Locker} {
 			if root.IsRunning() && origin.mayDescendFrom(root) && root.mayHaveDescriptor(f.Inode, f.Device) {
@@ -44,7 +44,11 @@ func (f Family) HasMember(t Thread) bool {
 		mayDescendFromOpener := func(traced lineage) bool {
 			return hasOpenerEnded && len(traced.adoptions) > 0 || traced.mayDescendFrom(f.Opener)
 		}
-		return mayDescendFromOpener(origin) && slices.ContainsFunc(f.listPossibleHeirs(origin), func(heir Thread) bool {
+		if !mayDescendFromOpener(origin) {
+			return false
+		}
+		return slices.ContainsFunc(f.listPossibleHeirs(origin, finishStep), func(heir Thread) bool {
+			finishStep()
 			// The heir need not have forked: the opener can have left an orphan beside it.
 			isRelated := slices.Contains(origin.ancestry, heir) || origin.mayBeOrphanBeside(heir, 0)
 			return isRelated && mayDescendFromOpener(f.traceLineage(heir)) && heir.mayHaveDescriptor(f.Inode, f.Device)
@@ -53,8 +57,8 @@ func (f Family) HasMember(t Thread) bool {
 }
 
 // listPossibleHeirs returns the ancestry of origin, and the processes that started after the open below one of its
-// possible adopters. It reads one file of each process, so that a busy host stays within the timeout.
-func (f Family) listPossibleHeirs(origin lineage) []Thread {
+// possible adopters. It reads one file of each process, and calls finishStep after each.
+func (f Family) listPossibleHeirs(origin lineage, finishStep func()) []Thread {
 	heirs := slices.Clone(origin.ancestry)
 	if len(origin.adoptions) == 0 {
 		return heirs
@@ -63,6 +67,7 @@ func (f Family) listPossibleHeirs(origin lineage) []Thread {
 	parentByProcess := map[Thread]Thread{}
 	for _, process := range listProcesses() {
 		stat := process.readStat()
+		finishStep()
 		parentByProcess[process] = Thread(stat.getNumber(parentField))
 		if stat.getStartTime()+clockTick >= f.OpenTime {
 			younger = append(younger, process)

@@ -114,12 +114,18 @@ func (t Thread) listThreads(limit int) []Thread {
 
 // inspectWithTimeout returns the result of inspect, or true after inspectionTimeout.
 func inspectWithTimeout(inspect func() bool) bool {
-	result := make(chan bool, 1)
-	go func() { result <- inspect() }()
+	return inspectInSteps(func(func()) bool { return inspect() })
+}
+
+// inspectInSteps returns the result of inspect, or true once it has not called finishStep for inspectionTimeout.
+// A search of many processes is slow on a busy host, but only a blocked read must end it.
+func inspectInSteps(inspect func(finishStep func()) bool) bool {
+	result, timeout := make(chan bool, 1), time.NewTimer(inspectionTimeout)
+	go func() { result <- inspect(func() { timeout.Reset(inspectionTimeout) }) }()
 	select {
 	case value := <-result:
 		return value
-	case <-time.After(inspectionTimeout):
+	case <-timeout.C:
 		return true
 	}
 }
