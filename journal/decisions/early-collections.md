@@ -52,7 +52,25 @@ process was 1 to 7% higher in the early runs, also that of the mounts, which hav
 | The same with that slice | 10.0 | 284, 248, 142, 114 |
 | Hosts pinned to 32 cores, with that slice | 18.8 | 303, 273, 146, 118 |
 
+## Six processors for a gateway
+
+A compaction, a flush, a collection and a sync can each hold one of four processors. Single runs at 0.45x with hosts on 18 cores had a `stat` p99 of 103 ms with 4,
+22 and 16 ms with 6, and 15 ms with 8, at 254, 248 and 256, and 265 µs of gateway CPU. The run with 4 also lost 2 s of CPU to its host in one burst, so the evidence is weak.
+The minimum is now 6, which showed no cost.
+
+## The disk stalls every 36 s, without the product
+
+From 0.4x on, the log syncs of all six nodes took over 8 ms for about 12 s, usually from 28 s into a run. The most popular lock then cannot serve its 80 edits a second, and the
+save p99 is 0.1 to 7 s. The first guesses were compactions and discards, but the bytes written did not rise, and there were under 40 discards a second.
+
+A script without duplexfs shows the same. Three threads append 360 MiB/s in synced blocks of 1 MiB, and three sync 16 KiB every 3 ms. Syncs over 8 ms, for each 4 s:
+
+    0 0 0 0 0 52 108 86 116 0 0 0 0 0 96 130 129 62
+
+Rewriting the same 384 MiB held 1.2 to 2.4 GiB/s for 36 s. The guest writes dirty pages back only after 600 s, so this is probably the writeback of the VM's host.
+At 0.45x the store writes 275 MiB/s, which is three copies of each body at the largest permitted divisor, and the gateways 50 to 150 MiB/s. Neither can avoid those bytes.
+**On this machine's one virtual disk, the limit on saves therefore ends a run of 60 s between 0.35x and 0.45x, whatever the CPU.** Only separate disks can show more.
+
 ## What remains
 
-- The first 0.6 s of a run have 800 to 1,200 slow calls, a third of what the p99 of 45 s allows. No host has a lease or a thread then.
-- Log syncs of all six nodes sometimes take 100 ms or more together, which is the one virtual disk. One run had such syncs for a third of its time, and a save p99 of 4 s.
+The first 0.6 s of a run have 500 to 1,200 slow calls, up to a third of what the p99 of 45 s allows. No host has a lease then.

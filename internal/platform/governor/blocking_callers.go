@@ -14,7 +14,7 @@ const (
 	// processor even if the monitor thread is late.
 	blockingProcessorCount = 512
 	blockingMonitorSlack   = 2 * time.Millisecond
-	// blockingHeadroomBytes makes collections rare, because with so many processors each takes every core for 20 to 80 ms.
+	// blockingHeadroomBytes makes collections rare: with so many processors each takes every core for 20 to 80 ms.
 	blockingHeadroomBytes  = 2 << 30
 	blockingSampleInterval = time.Second
 )

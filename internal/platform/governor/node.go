@@ -25,8 +25,8 @@ type NodePolicy struct {
 }
 
 var (
-	// GatewayPolicy leaves processors for requests while a compaction and a sync run.
-	GatewayPolicy = NodePolicy{minProcessorCount: 4, utilization: 0.6}
+	// GatewayPolicy leaves processors for requests while a compaction, a flush, a collection and a sync run.
+	GatewayPolicy = NodePolicy{minProcessorCount: 6, utilization: 0.6}
 	// StorePolicy suits requests that wait for a round anyway; see journal/decisions/store-front-end.md.
 	StorePolicy = NodePolicy{minProcessorCount: 2, utilization: 0.75}
 )
