@@ -1,0 +1,59 @@
+# Overload control
+
+## Problem
+
+[The first gate](../overload.md) missed inline lookups, opened only above 64 calls in progress, ignored background work, and was FIFO. With three gateways on one core, which carry about
+4,200 file operations/s and their PUTs, 2.9 times that gave 1,117/s, and under 100/s within 8 s. There were 35 elections, and no recovery in the 12 s that followed.
+
+Everything that collapses has one cause: goroutines wait hundreds of milliseconds for a processor. Leader leases lapse, directory leases arrive expired, and events time out and return.
+
+## Design
+
+Go has no priorities, so the only way to reserve CPU is to keep the run queue short. A probe calls `runtime.Gosched` every 10 ms while there is work. If that takes over 10 ms, the gate
+admits a budget of estimated CPU time for each further pass, by weighted classes and equally among hosts. A longer queue thus lowers the rate by itself, and the budget only adapts the operating point.
+An open gate costs a call two atomic loads.
+
+| Choice | Reason |
+|---|---|
+| The probe omits the lateness of its timer | Other processes cause that too, and no limit here would shorten it. A machine that is merely busy leaves the gate open. |
+| A timer closes the gate during a long pass | Otherwise a whole burst is admitted before the first probe returns |
+| Calls wait instead of being refused | A host repeats a refused call. Refusal is only the bound on memory. |
+| `AwaitLock` never waits, and holders have their own class | Each wait would be added to the cycle of a contended lock |
+| A host's streak makes no command urgent while the gate limits | Every host then has a streak, and Raft rounds shrank to one command |
+| Syncs over 30 ms cause no handover while the gate limits | Their duration includes two waits for a processor |
+| `status` also reports waits for the export backlog | A flood of creates waited there for 22 s while the gate was calm, and `status` said healthy |
+| The feed gets most of the CPU | If it falls 30 s behind, each lookup checks the bucket, and hosts lose more than they gained |
+
+## Results
+
+`bench overload --in-process-hosts 100 --stores 1 --sparse --documents 20000 --gateway-cores 1`, which bypasses FUSE. Other work shared all cores and the disk, with load averages of 80 to 300, and the same
+run varied by a factor of 2. The first two rows alternated. No run had a violation, and no leader lapsed. Some had up to 8 transfers of leadership, and the last row 23; their cause was not traced, but log syncs of over 0.4 s occurred.
+
+| Offered | Options | File operations/s | Events/s | Recovery, s |
+|---|---|---|---|---|
+| Just above capacity | `--load 0.03 --surge 2.5` | 3,398, 2,937 | 1,324, 1,128 | 6, none in 8 |
+| 4 times the file load, the same PUTs | `--load 0.02 --surge 15 --object-surge 3.75` | 3,006, 3,438 | 1,311, 1,355 | none*, 5 |
+| 3.2 times both | `--load 0.02 --surge 12` | 1,802 | 3,526 | 5 |
+| 4.8 times both for 48 s, before the rule below | `--load 0.02 --surge 18` | 501, and 40 calls timed out | 2,493 | none in 32 |
+| The same for 36 s, with it | | 893 | 2,276 | none in 24 |
+
+\* `stat` p99 was between 32 and 141 ms from the fifth second on, and the limit is 100.
+
+Against the 4,200/s that the gateways held for some seconds at a time, the second row has 72 and 82%. The slowest host had 66 to 86% of the mean. A gateway levelled off at 400 to 630 MiB.
+
+**When the PUTs alone need more than all CPU, the targets are missed.** The feed goes stale, and its backlog keeps the gateway overloaded after the surge. Half of the received events timed out and returned.
+The gate now receives none while 128 imports wait, which lowered that share to 38%. The rest was not traced. Each gateway knows only its own imports, and those of a batch start 0.4 s after its receipt.
+
+That an open gate costs nothing was not measured: the noise was far above any such cost.
+
+## What failed
+
+Single runs of `--load 0.02 --surge 12 --object-surge 3`, before the last four choices above.
+
+| Variant | File operations/s | What it showed |
+|---|---|---|
+| Target 10 ms | 4,255, 4,054 | Chosen |
+| Target 40 ms | 2,460 | Deeper batches did not pay |
+| One processor for a confined gateway; targets 10, 40 and 100 ms | 1,439, 2,318, 1,480 | The gateways without a queue spent their third of the core on small rounds. With 100 ms there were 12 elections. |
+
+The generator's limit of 256 actions for each kind turned an overload into a mix of mostly mutations, which halved the apparent goodput. A surge has one queue for all kinds.
