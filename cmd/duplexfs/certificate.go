@@ -45,6 +45,7 @@ func init() {
 		Use: "renew", Short: "Renew the certificate in --tls-dir now; running gateways and mounts do so by themselves", Example: "  duplexfs certificate renew",
 	})
 
+	addExportCommand(group)
 	addSystemCommand(group, noTimeout, rotateAuthority, &cobra.Command{
 		Use:   "rotate-ca",
 		Short: "Replace the certificate authority and every certificate, without downtime",

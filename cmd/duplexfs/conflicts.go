@@ -8,7 +8,9 @@ import (
 	"path"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 )
 
@@ -21,8 +23,8 @@ func init() {
 		Example: "  duplexfs conflicts list claims/2027",
 		Args:    cobra.MaximumNArgs(1),
 	})
-	list.Flags().IntVar(&listing.retainedLimit, "retained-limit", 1000,
-		"most retained copies to list, which are the first by their keys; each costs one request")
+	listing.addFlags(addMountFallback(list, listing.listOwnConflicts).Flags(), "", 1000)
+	addBulkResolveCommand(group)
 	addPathCommand(group, operationTimeout, showConflict, &cobra.Command{
 		Use:     "show COPY",
 		Short:   "Show the cause of a conflict and the state of both files",
@@ -42,18 +44,59 @@ func init() {
 	resolve.Flags().StringVar(&options.name, "name", "", "new name of the copy under --keep both (default: its name with .kept- for .conflict-)")
 }
 
-type conflictListOptions struct{ retainedLimit int }
+type conflictListOptions struct {
+	filter        admin.ConflictFilter
+	retainedLimit int
+}
+
+func (o *conflictListOptions) addFlags(flags *pflag.FlagSet, defaultKind string, defaultLimit int) {
+	flags.StringVar(&o.filter.Kind, "kind", defaultKind, "only conflict copies (conflict), or only retained copies (retained)")
+	flags.StringSliceVar(&o.filter.Causes, "cause", nil, "only copies with one of these causes")
+	flags.DurationVar(&o.filter.MinAge, "older-than", 0, "only copies that were made at least this long ago")
+	flags.DurationVar(&o.filter.MaxAge, "newer-than", 0, "only copies that were made at most this long ago")
+	flags.IntVar(&o.retainedLimit, "retained-limit", defaultLimit,
+		"most retained copies to examine, which are the first by their keys; each costs one request")
+}
+
+// fetchCopies returns the selected copies at or below the argument of call, newest first.
+func (o *conflictListOptions) fetchCopies(ctx context.Context, call systemCall) ([]admin.Conflict, error) {
+	err := o.filter.Validate()
+	if err != nil {
+		return nil, err
+	}
+	limit := o.retainedLimit
+	if o.filter.Kind == admin.KindConflict {
+		limit = 0
+	}
+	copies, isTruncated, err := admin.NewClient(call.client.Router).ListAllCopies(ctx, path.Join(call.arguments...), limit)
+	if isTruncated {
+		fmt.Fprintln(os.Stderr, "More retained copies exist; name a directory, or raise --retained-limit.")
+	}
+	return o.filter.SelectCopies(copies), err
+}
 
 func (o *conflictListOptions) listConflicts(ctx context.Context, call systemCall) error {
-	client := admin.NewClient(call.client.Router)
-	conflicts, isTruncated, err := client.ListAllCopies(ctx, path.Join(call.arguments...), o.retainedLimit)
+	conflicts, err := o.fetchCopies(ctx, call)
 	if err != nil {
 		return err
 	}
-	if isTruncated {
-		defer fmt.Fprintln(os.Stderr, "More retained copies exist; name a directory, or raise --retained-limit.")
-	}
 	return call.printReport(conflicts, func(output io.Writer) { admin.PrintConflicts(output, conflicts) })
+}
+
+func (o *conflictListOptions) listOwnConflicts(options *toolOptions, path string) error {
+	var report admin.OwnConflicts
+	err := o.filter.Validate()
+	if err == nil {
+		err = readUserReport(path, protocol.ConflictsReport, 0, &report)
+	}
+	if err != nil {
+		return err
+	}
+	if report.IsTruncated {
+		fmt.Fprintln(os.Stderr, "Older conflict copies exist; name a directory.")
+	}
+	conflicts := o.filter.SelectCopies(report.Conflicts)
+	return options.printReport(conflicts, func(output io.Writer) { admin.PrintConflicts(output, conflicts) })
 }
 
 func showConflict(ctx context.Context, call systemCall) error {

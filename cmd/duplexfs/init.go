@@ -16,6 +16,7 @@ import (
 
 func init() {
 	var options setupOptions
+	var site bootstrap.Site
 	var shardCount, replicaCount int
 	command := &cobra.Command{
 		Use:   "init --advertise HOST:PORT --bucket NAME",
@@ -26,12 +27,15 @@ func init() {
 			"    --queue-url https://sqs.us-east-1.amazonaws.com/111122223333/claims-events",
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return options.printResult(bootstrap.InitializeCluster(options.buildOptions(), shardCount, replicaCount))
+			return options.printResult(bootstrap.InitializeCluster(options.buildOptions(), site, shardCount, replicaCount))
 		},
 	}
 	options.addFlags(command)
 	command.Flags().IntVar(&shardCount, "shards", bootstrap.DefaultShardCount, "shard count, fixed for the life of the cluster; at least twice the most gateways that you expect")
 	command.Flags().IntVar(&replicaCount, "replicas", shard.DefaultReplicaCount, "replicas of each shard, given enough gateways")
+	command.Flags().StringVar(&site.AuthorityDirectory, "authority", "",
+		"`directory` from duplexfs certificate export-ca, so that the hosts of an earlier cluster keep their certificates")
+	command.Flags().Uint64Var(&site.Number, "site", 0, "with --authority: 2, or one more than that of the earlier cluster")
 	rootCommand.AddCommand(command)
 }
 
@@ -71,7 +75,7 @@ func (o *setupOptions) printResult(result *bootstrap.Result, err error) error {
 		return err
 	}
 	return o.output.printReport(result, func(output io.Writer) {
-		next := map[string]string{"node": "gateway", "host": "mount DIRECTORY", "admin": "node list"}[result.Role]
+		next := map[string]string{"node": "gateway", "host": "mount DIRECTORY", "admin": "node list", "viewer": "status"}[result.Role]
 		if result.ConfigPath != config.DefaultPath {
 			next += " --config " + result.ConfigPath
 		} else if result.NodeID != 0 {

@@ -38,6 +38,7 @@ func (p *mountProcess) listFixedSettings() map[string]string {
 		"--allow-other":                 strconv.FormatBool(options.kernel.AllowOther),
 		"--shared-opens":                strconv.FormatBool(options.client.SharesOpens),
 		"--inode32":                     strconv.FormatBool(options.fileSystem.Has32BitNumbers),
+		"the site":                      strconv.FormatUint(p.router.Topology().Site, 10),
 		"the certificate's name":        identity.Name,
 		"the certificate's prefix":      identity.Prefix,
 		"the certificate's root squash": strconv.FormatBool(identity.RootSquash),

@@ -58,7 +58,7 @@ type grantOptions struct {
 }
 
 func (o *grantOptions) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&o.role, "role", "host", "node (a gateway), host (mounts) or admin (tools)")
+	flags.StringVar(&o.role, "role", "host", "node (a gateway), host (mounts), admin (tools) or viewer (read-only tools)")
 	flags.StringVar(&o.grant.Name, "name", "", "name of the host or administrator")
 	flags.StringVar(&o.grant.Prefix, "prefix", "", "limit the host to this `directory`")
 	flags.BoolVar(&o.grant.ReadOnly, "read-only", false, "refuse the host's writes")

@@ -19,3 +19,8 @@ func (c *Client) FindVersion(request *protocol.VersionRequest) (*protocol.Versio
 func (c *Client) ReadVersion(request *protocol.ReadVersionRequest) (*protocol.Bytes, error) {
 	return Call(c.NewCallContext(), c, mountrpc.ReadVersion, request)
 }
+
+// GetReport calls mountrpc.GetReport.
+func (c *Client) GetReport(request *protocol.ReportRequest) (*protocol.Bytes, error) {
+	return Call(c.NewCallContext(), c, mountrpc.GetReport, request)
+}

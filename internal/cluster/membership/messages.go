@@ -33,6 +33,8 @@ type Topology struct {
 	Scope string
 	// ClusterVersion is read by GetClusterVersion. It never decreases.
 	ClusterVersion int
+	// Site is 0, or tells this cluster from the earlier ones with the same certificate authority. See GetFirstNodeID.
+	Site uint64
 }
 
 // Member is one node.

@@ -525,8 +525,8 @@ func (z Revocation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendInt(o, z.ReplicaCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -554,6 +554,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Scope)
 	o = msgp.AppendInt(o, z.ClusterVersion)
+	o = msgp.AppendUint64(o, z.Site)
 	return
 }
 
@@ -687,6 +688,14 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Site, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Site")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -713,7 +722,7 @@ func (z *Topology) Msgsize() (s int) {
 	for za0003 := range z.Revocations {
 		s += 1 + msgp.StringPrefixSize + len(z.Revocations[za0003].Serial) + msgp.Int64Size
 	}
-	s += msgp.StringPrefixSize + len(z.Scope) + msgp.IntSize
+	s += msgp.StringPrefixSize + len(z.Scope) + msgp.IntSize + msgp.Uint64Size
 	return
 }
 

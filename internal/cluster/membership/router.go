@@ -109,7 +109,8 @@ func (r *Router) OfferTopology(topology *Topology) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous := r.Topology()
-	if len(topology.Shards) == 0 || (len(previous.Shards) > 0 && topology.Version <= previous.Version) {
+	isNewer := topology.Version > previous.Version && topology.Site == previous.Site
+	if len(topology.Shards) == 0 || len(previous.Shards) > 0 && !isNewer {
 		return
 	}
 	for shard, placement := range topology.Shards {

@@ -37,6 +37,13 @@ func (t *Topology) ShardCount() int { return max(len(t.Shards)-1, 0) }
 // GetClusterVersion returns the version in which the nodes act. A cluster from before version.FirstRolling has none.
 func (t *Topology) GetClusterVersion() int { return max(t.ClusterVersion, version.FirstRolling) }
 
+// GetFirstNodeID returns the least node id of site. So a host of an earlier site, whose inode numbers mean other files
+// here, takes no node for one of its own, even at the same address.
+func GetFirstNodeID(site uint64) NodeID {
+	const idsPerSite = 1000
+	return site*idsPerSite + 1
+}
+
 // Clone returns a deep copy that the caller may modify.
 func (t *Topology) Clone() *Topology { return kv.DecodeRecord[Topology](wire.Encode(t)) }
 
@@ -119,6 +126,9 @@ func (t *Topology) findRevocation(serial string) (int, bool) {
 func (t *Topology) AuthorizePeer(identity pki.Identity) error {
 	if member := t.GetMember(identity.NodeID); member != nil && member.State == StateRemoved {
 		return newRemovedError(member.ID)
+	}
+	if identity.NodeID != 0 && identity.NodeID < GetFirstNodeID(t.Site) {
+		return status.Errorf(status.PermissionDenied, "%s belongs to a site before site %d", identity.Name, t.Site)
 	}
 	if t.IsRevoked(identity.Serial) || t.IsRevoked(identity.Issuer) {
 		return status.Errorf(status.PermissionDenied, "certificate %s of %s is revoked", identity.Serial, identity.Name)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
@@ -108,7 +109,9 @@ func (n *Node) serveExecute(ctx context.Context, conn *rpc.Conn, encoded *execut
 	if err != nil {
 		return nil, err
 	}
-	if role := conn.Identity().Role; role != pki.RoleNode && handler.Apply != nil && encoded.Shard != statemachine.SystemShard {
+	role := conn.Identity().Role
+	if role == pki.RoleViewer && !slices.Contains(n.viewerQueries, encoded.ID) ||
+		role != pki.RoleNode && handler.Apply != nil && encoded.Shard != statemachine.SystemShard {
 		return nil, status.Errorf(status.PermissionDenied, "a certificate with role %s may not run %s on shard %d", role, handler.Name, encoded.Shard)
 	}
 	response, err := leader.Call(ctx, encoded.Shard, encoded.ID, request)

@@ -55,7 +55,7 @@ func (n *Node) abortBlockedCalls(ctx context.Context) error {
 		case isStalled && !wasStalled:
 			slog.Warn("refusing calls", "error", errStorageStalled)
 			n.Mux().SetRefusal(errStorageStalled)
-			n.server.AbortCalls(pki.RoleHost|pki.RoleNode|pki.RoleAdmin, errStorageStalled)
+			n.server.AbortCalls(pki.RoleHost|readerRoles, errStorageStalled)
 		case wasStalled && !isStalled:
 			n.Mux().SetRefusal(nil)
 		}

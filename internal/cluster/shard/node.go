@@ -48,6 +48,7 @@ type Node struct {
 	drainChecks   []func() int
 	healthChecks  []func(context.Context, bool) error
 
+	viewerQueries []statemachine.OperationID
 	// witnesses and laterVoters are fields of replication.Config.
 	witnesses   []membership.NodeID
 	laterVoters map[statemachine.ShardID][]membership.NodeID
@@ -107,13 +108,13 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 	}
 	membership.Register(config.Registry)
 	pingShard.Handle(config.Registry, servePing)
-	rpc.Handle(n.Mux(), executeMethod, pki.RoleNode|pki.RoleAdmin, n.serveExecute)
+	rpc.Handle(n.Mux(), executeMethod, readerRoles, n.serveExecute)
 	rpc.Handle(n.Mux(), deliverMethod, pki.RoleNode, n.serveDeliveries)
-	rpc.Handle(n.Mux(), membership.FetchTopology, pki.RoleNode|pki.RoleHost|pki.RoleAdmin, n.serveFetchTopology)
-	rpc.Handle(n.Mux(), membership.FetchLeaders, pki.RoleNode|pki.RoleHost|pki.RoleAdmin, n.serveFetchLeaders)
+	rpc.Handle(n.Mux(), membership.FetchTopology, readerRoles|pki.RoleHost, n.serveFetchTopology)
+	rpc.Handle(n.Mux(), membership.FetchLeaders, readerRoles|pki.RoleHost, n.serveFetchLeaders)
 	rpc.Handle(n.Mux(), placement.PollNode, pki.RoleNode, n.servePoll)
-	rpc.Handle(n.Mux(), fetchReportMethod, pki.RoleNode|pki.RoleAdmin, n.serveFetchReport)
-	rpc.Handle(n.Mux(), checkHealthMethod, pki.RoleNode|pki.RoleAdmin, n.serveCheckHealth)
+	rpc.Handle(n.Mux(), fetchReportMethod, readerRoles, n.serveFetchReport)
+	rpc.Handle(n.Mux(), checkHealthMethod, readerRoles, n.serveCheckHealth)
 	rpc.Handle(n.Mux(), vouchMethod, pki.RoleNode|pki.RoleAdmin, n.serveVouch)
 	rpc.Handle(n.Mux(), announceAddressMethod, pki.RoleNode, n.serveAnnouncement)
 	n.registerQuorumRecovery()
@@ -229,6 +230,14 @@ func (n *Node) OnLeader(work func(ctx context.Context, leader *Leader)) {
 // 0. It is called about once a second, from when the Topology gives this node no replica.
 func (n *Node) AddDrainCheck(countRemaining func() int) {
 	n.drainChecks = append(n.drainChecks, countRemaining)
+}
+
+// readerRoles may ask about the cluster.
+const readerRoles = pki.RoleNode | pki.RoleAdmin | pki.RoleViewer
+
+// AllowViewers lets pki.RoleViewer run queries, which must reveal no content. It precedes Run.
+func (n *Node) AllowViewers(queries ...statemachine.OperationID) {
+	n.viewerQueries = append(n.viewerQueries, queries...)
 }
 
 // SetImpaired asks the cluster to give the leadership of this node's shards to other replicas, for

@@ -86,7 +86,7 @@ func TestPageFollowsTheClusterAndShowsLostContact(t *testing.T) {
 	tab := f.openTab("http://" + f.Gateways[0].HTTPAddress)
 	tab.evaluateScript(`window.marker = "first load"`)
 	tab.waitForContent("summary", "(?s)Serving: yes.*In sync: yes")
-	tab.waitForContent("locks", `Waiting[^\n]*\nclaims/sequence.lock\s+h0\s+1\s`)
+	tab.waitForContent("locks", `Waiting[^\n]*\nclaims/sequence.lock\s+h0\s+1\s+h1\s`)
 	tab.waitForContent("hosts", `Calls/s\nh1\s`)
 	tab.waitForContent("directories", `Calls/s\nclaims/intake/\s`)
 	tab.waitForContent("latency", `median [\d.]+\s+99th percentile [\d.]+`)

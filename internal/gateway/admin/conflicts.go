@@ -132,8 +132,9 @@ func (c *Client) GetConflict(ctx context.Context, copyPath string) (*ConflictDet
 // ResolveConflict keeps one side or both. name is the copy's new name under KeepBoth; the default
 // is its name with ".kept-" in place of ".conflict-".
 func (c *Client) ResolveConflict(ctx context.Context, copyPath string, keep Side, name string) (*Resolution, error) {
-	if !slices.Contains([]Side{KeepCurrent, KeepCopy, KeepBoth}, keep) {
-		return nil, status.Errorf(status.InvalidArgument, "--keep is %q, expected current, copy or both", keep)
+	err := ValidateSide(keep, KindConflict)
+	if err != nil {
+		return nil, err
 	}
 	if name != "" && keep != KeepBoth {
 		return nil, status.Errorf(status.InvalidArgument, "--name needs --keep both")
@@ -146,6 +147,12 @@ func (c *Client) ResolveConflict(ctx context.Context, copyPath string, keep Side
 	if err != nil {
 		return nil, err
 	}
+	return c.resolveConflictCopy(ctx, conflict, keep, name)
+}
+
+func (c *Client) resolveConflictCopy(
+	ctx context.Context, conflict *Conflict, keep Side, name string,
+) (*Resolution, error) {
 	switch keep {
 	case KeepCopy:
 		if conflict.Cause == namespace.CauseLostDirectory {

@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	keyversions "duplexfs.dev/duplexfs/internal/gateway/versions"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -38,6 +39,11 @@ func (c *Client) GetHistory(ctx context.Context, path string, limit int) (*Histo
 }
 
 func (s *Server) serveHistory(ctx context.Context, _ *rpc.Conn, request *historyRequest) (*History, error) {
+	return s.readHistory(ctx, request, 0)
+}
+
+// readHistory omits the versions that uid does not own, unless that is 0. Those still count toward the limit.
+func (s *Server) readHistory(ctx context.Context, request *historyRequest, uid uint32) (*History, error) {
 	if request.Limit < 1 || request.Limit > maxHistoryLength {
 		return nil, status.Errorf(status.InvalidArgument, "--limit %d is not between 1 and %d", request.Limit, maxHistoryLength)
 	}
@@ -46,7 +52,8 @@ func (s *Server) serveHistory(ctx context.Context, _ *rpc.Conn, request *history
 	if err != nil {
 		return nil, err
 	}
-	if entry != nil && !entry.Unsaved && !entry.Sync.HasExported(request.Key, entry.Change) {
+	isVisible := entry != nil && (uid == 0 || entry.Stat.Attributes.UID == uid)
+	if isVisible && !entry.Unsaved && !entry.Sync.HasExported(request.Key, entry.Change) {
 		versions = []FileVersion{{Time: time.Unix(0, entry.Stat.ChangeTime), Size: entry.Stat.Size, Side: fileSide, Host: entry.Sync.Host, UID: entry.Sync.User.String()}}
 	}
 	var stored []bucket.Version
@@ -56,8 +63,13 @@ func (s *Server) serveHistory(ctx context.Context, _ *rpc.Conn, request *history
 	}); err == nil {
 		err = runConcurrently(ctx, stored, s.fetchMetadata)
 	}
-	versions = append(versions, describeVersions(stored, len(stored) <= request.Limit)...)
-	return &History{versions[:min(len(versions), request.Limit)], len(versions) > request.Limit}, err
+	isTruncated := len(stored) > request.Limit
+	for index, described := range describeVersions(stored, !isTruncated) {
+		if uid == 0 || !described.IsDelete && keyversions.GetOwner(&stored[index].Object) == uid {
+			versions = append(versions, described)
+		}
+	}
+	return &History{versions[:min(len(versions), request.Limit)], isTruncated || len(versions) > request.Limit}, err
 }
 
 func (s *Server) fetchMetadata(ctx context.Context, version *bucket.Version) error {

@@ -52,6 +52,8 @@ type LockedFile struct {
 	Holders     []string `json:"holders"`
 	WaiterCount int      `json:"waiting"`
 	Rate        float64  `json:"calls_per_second"`
+	// Waiters has each waiting host once, in the order of the queue.
+	Waiters []string `json:"waiting_hosts"`
 }
 
 // rankKeys returns the limit keys with the highest rates.
@@ -125,18 +127,22 @@ func listRates(rates map[string]float64, rowCount int) []Rate {
 }
 
 func summarizeLocks(locks []Lock, rates map[string]float64) []LockedFile {
-	holders := map[string][]string{}
+	holders, waiters := map[string][]string{}, map[string][]string{}
 	for path := range rates {
 		holders[path] = []string{}
 	}
 	for _, lock := range locks {
-		if !lock.IsWaiting && !slices.Contains(holders[lock.Path], lock.Host) {
-			holders[lock.Path] = append(holders[lock.Path], lock.Host)
+		hostsByPath := holders
+		if lock.IsWaiting {
+			hostsByPath = waiters
+		}
+		if !slices.Contains(hostsByPath[lock.Path], lock.Host) {
+			hostsByPath[lock.Path] = append(hostsByPath[lock.Path], lock.Host)
 		}
 	}
 	files, waiterCounts := []LockedFile{}, countWaiters(locks)
 	for path, hosts := range holders {
-		files = append(files, LockedFile{path, hosts, waiterCounts[path], rates[path]})
+		files = append(files, LockedFile{path, hosts, waiterCounts[path], rates[path], append([]string{}, waiters[path]...)})
 	}
 	slices.SortFunc(files, func(left, right LockedFile) int {
 		return cmp.Or(cmp.Compare(right.WaiterCount, left.WaiterCount), cmp.Compare(right.Rate, left.Rate), cmp.Compare(left.Path, right.Path))
@@ -145,11 +151,16 @@ func summarizeLocks(locks []Lock, rates map[string]float64) []LockedFile {
 }
 
 // FormatHolders names the first holders.
-func (f LockedFile) FormatHolders() string {
+func (f LockedFile) FormatHolders() string { return formatHosts(f.Holders) }
+
+// FormatWaiters names the first hosts in the queue.
+func (f LockedFile) FormatWaiters() string { return formatHosts(f.Waiters) }
+
+func formatHosts(hosts []string) string {
 	const maxNameCount = 3
-	text := cmp.Or(strings.Join(f.Holders[:min(len(f.Holders), maxNameCount)], ", "), "-")
-	if len(f.Holders) > maxNameCount {
-		text += fmt.Sprintf(" and %d more", len(f.Holders)-maxNameCount)
+	text := cmp.Or(strings.Join(hosts[:min(len(hosts), maxNameCount)], ", "), "-")
+	if len(hosts) > maxNameCount {
+		text += fmt.Sprintf(" and %d more", len(hosts)-maxNameCount)
 	}
 	return text
 }

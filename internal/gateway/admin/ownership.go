@@ -51,6 +51,12 @@ func (c *Client) ListOwners(ctx context.Context) ([]Owner, error) {
 // TransferOwnership makes this cluster the owner of its prefix, and returns once every gateway that answers serves.
 // reportWait receives the length of the wait for the former owners, unless there is none.
 func (c *Client) TransferOwnership(ctx context.Context, skipsWait bool, reportWait func(time.Duration)) error {
+	if c.router.Topology().Site != 0 { // The certificates that an earlier site has revoked are valid here.
+		err := (&recovery{Client: c}).repeatRevocations(ctx)
+		if err != nil {
+			return fmt.Errorf("repeat the revocations of the earlier site: %w", err)
+		}
+	}
 	reply, err := callGateway(ctx, c, "", ownershipMethod, &ownershipRequest{IsTransfer: true, SkipsWait: skipsWait})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"os"
@@ -35,16 +36,26 @@ func (f *fixture) requireHTTPStatus(expected int, prepare func(*http.Request), p
 	}
 }
 
-func TestAlertsUseExistingMetrics(t *testing.T) {
+func TestAlertsAndDashboardUseExistingMetrics(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, smallCluster)
 	f.createConflict("x") // the counter of conflicts appears with its first label
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	require.NoError(t, err)
+	dashboard, err := os.ReadFile("../../../deploy/grafana/dashboard.json")
+	require.NoError(t, err)
+	require.True(t, json.Valid(dashboard))
 	_, metrics := f.fetchPath("/metrics", nil)
-	names := regexp.MustCompile(`duplexfs_\w+`).FindAllString(string(rules), -1)
+	queries := regexp.MustCompile(`_seconds_(count|bucket)\b`).ReplaceAllString(string(dashboard), "_seconds")
+	names := regexp.MustCompile(`duplexfs_\w+`).FindAllString(string(rules)+queries, -1)
 	require.NotEmpty(t, names)
+	// These have a series only after the first error.
+	definitions, err := f.runProgram("grep", "-rhoE", `Name: +"duplexfs_\w+_errors_total"`, "../mountserver", "../bucket")
+	require.NoError(t, err)
 	for _, name := range names {
+		if strings.Contains(definitions, `"`+name+`"`) {
+			continue
+		}
 		require.True(t, strings.Contains(metrics, "# TYPE "+name+" "), "the gateway has no metric %s", name)
 	}
 }

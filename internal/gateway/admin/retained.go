@@ -23,8 +23,8 @@ var (
 )
 
 func (s *Server) registerRetainedCopies() {
-	rpc.Handle(s.Node.Mux(), listRetainedMethod, allowedRoles, s.serveRetainedList)
-	rpc.Handle(s.Node.Mux(), retainedCopyMethod, allowedRoles, s.serveRetainedCopy)
+	rpc.Handle(s.Node.Mux(), listRetainedMethod, readerRoles, s.serveRetainedList)
+	rpc.Handle(s.Node.Mux(), retainedCopyMethod, readerRoles, s.serveRetainedCopy)
 }
 
 // ListAllCopies is ListConflicts with up to retainedLimit retained copies, the first by their keys, of the file at
@@ -134,6 +134,10 @@ func (s *Server) serveRetainedList(
 func (s *Server) serveRetainedCopy(
 	ctx context.Context, conn *rpc.Conn, request *retainedCopyRequest,
 ) (*versions.RetainedCopy, error) {
+	if request.Deletes && conn.Identity().Role&allowedRoles == 0 {
+		return nil, status.Errorf(status.PermissionDenied,
+			"a certificate with role %s may not delete a retained copy", conn.Identity().Role)
+	}
 	retained, err := versions.FindRetainedCopy(ctx, s.Bucket, request.Key)
 	if err != nil || !request.Deletes {
 		return retained, err

@@ -33,7 +33,9 @@ import (
 )
 
 const (
-	allowedRoles    = pki.RoleAdmin | pki.RoleNode
+	allowedRoles = pki.RoleAdmin | pki.RoleNode
+	// readerRoles may call the methods that change nothing and return no content.
+	readerRoles     = allowedRoles | pki.RoleViewer
 	itemConcurrency = 32
 )
 
@@ -65,23 +67,25 @@ type Server struct {
 // Register adds the handlers of s to its node.
 func (s *Server) Register() {
 	mux := s.Node.Mux()
-	rpc.Handle(mux, nodeStatusMethod, allowedRoles, s.serveNodeStatus)
-	rpc.Handle(mux, inspectPathMethod, allowedRoles, s.serveInspectPath)
+	rpc.Handle(mux, nodeStatusMethod, readerRoles, s.serveNodeStatus)
+	rpc.Handle(mux, inspectPathMethod, readerRoles, s.serveInspectPath)
 	rpc.Handle(mux, inspectKeyMethod, allowedRoles, s.serveInspectKey)
 	rpc.Handle(mux, compareMethod, allowedRoles, s.serveCompare)
 	rpc.Handle(mux, resolveMethod, allowedRoles, s.serveResolve)
 	rpc.Handle(mux, importMethod, allowedRoles, s.serveImport)
 	rpc.Handle(mux, syncMethod, allowedRoles|pki.RoleHost, s.serveSync)
 	rpc.Handle(mux, breakMethod, allowedRoles, s.serveBreak)
-	rpc.Handle(mux, directoryPathMethod, allowedRoles|pki.RoleHost, s.serveDirectoryPath)
-	rpc.Handle(mux, historyMethod, allowedRoles, s.serveHistory)
+	rpc.Handle(mux, directoryPathMethod, readerRoles|pki.RoleHost, s.serveDirectoryPath)
+	rpc.Handle(mux, historyMethod, readerRoles, s.serveHistory)
 	rpc.Handle(mux, restoreMethod, allowedRoles, s.serveRestore)
 	rpc.Handle(mux, storePermissionsMethod, allowedRoles, s.serveStorePermissions)
-	rpc.Handle(mux, loadMethod, allowedRoles, s.serveLoad)
+	rpc.Handle(mux, loadMethod, readerRoles, s.serveLoad)
 	rpc.Handle(mux, stuckWorkMethod, allowedRoles, s.serveStuckWork)
 	rpc.Handle(mux, ownershipMethod, allowedRoles, s.serveOwnership)
 	rpc.Handle(mux, uploadWaitMethod, allowedRoles, s.serveUploadWait)
 	rpc.Handle(mux, recoveryMethod, allowedRoles, s.serveRecovery)
+	s.Node.AllowViewers(namespace.ListLocks.ID, namespace.ListConflicts.ID, namespace.GetDirectory.ID)
+	s.registerUserReports()
 	s.registerRetainedCopies()
 	s.registerPageCheck()
 	namespace.RegisterRecovery(s.Node.Config().Registry)

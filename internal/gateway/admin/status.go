@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -43,7 +44,7 @@ type Status struct {
 	// directories whose keys are still being queued.
 	MoveBacklog uint64 `json:"move_backlog"`
 	Moves       []Move `json:"moves"`
-	// StuckKeys is a sample of the StuckCount keys whose import or export keeps failing.
+	// StuckKeys has the first by name of the StuckCount keys whose import or export keeps failing.
 	StuckCount uint64     `json:"stuck_count"`
 	StuckKeys  []StuckKey `json:"stuck_keys"`
 	// UnpublishedFiles has the oldest ones.
@@ -195,7 +196,9 @@ func (s *Status) addReport(report *nodeStatus) {
 	for _, walk := range total.Walks {
 		s.Moves = append(s.Moves, Move{walk.Prefix, walk.Cursor})
 	}
-	for _, stuck := range total.StuckKeys[:min(len(total.StuckKeys), maxStuckKeyCount-len(s.StuckKeys))] {
+	for _, stuck := range total.StuckKeys {
 		s.StuckKeys = append(s.StuckKeys, StuckKey{stuck.Key, stuck.Cause, stuck.Duration.Seconds()})
 	}
+	slices.SortFunc(s.StuckKeys, func(a, b StuckKey) int { return cmp.Compare(a.Key, b.Key) })
+	s.StuckKeys = s.StuckKeys[:min(len(s.StuckKeys), maxStuckKeyCount)]
 }

@@ -86,6 +86,9 @@ func (s *Status) Print(output io.Writer) {
 	for _, stuck := range s.StuckKeys {
 		fmt.Fprintf(output, "%s\t%.0f s\t%s\n", quoteText(stuck.Key), stuck.Seconds, quoteText(stuck.Cause))
 	}
+	if hiddenCount := int(s.StuckCount) - len(s.StuckKeys); hiddenCount > 0 {
+		fmt.Fprintf(output, "and %d more\n", hiddenCount)
+	}
 }
 
 // Print writes p as text.

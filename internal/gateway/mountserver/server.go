@@ -107,6 +107,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.PollImport, (*call).pollImport)
 	handleAtLeader(s, mountrpc.LeasePage, (*call).leasePage)
 	handleAtLeader(s, mountrpc.ReleasePage, (*call).releasePage)
+	handleAtLeader(s, mountrpc.GetSyncState, (*call).getSyncState)
 	handleAtLeader(s, mountrpc.AwaitExport, (*call).awaitExport)
 	handleAtLeader(s, mountrpc.AwaitName, (*call).awaitName)
 	handleAtLeader(s, mountrpc.RestorePrefix, (*call).restorePrefix)

@@ -1,7 +1,9 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -91,8 +93,10 @@ func (s *scheduler) getStatus() (report ShardStatus) {
 			report.ImportBacklog++
 		}
 		if t.failure.isStuck(now) {
-			if report.StuckCount++; report.StuckCount <= maxSampleLength {
-				report.StuckKeys = append(report.StuckKeys, StuckKey{Key: key, Cause: formatCause(t.failure.err), Duration: now - t.failure.startTime})
+			report.StuckCount++
+			if len(report.StuckKeys) < maxSampleLength || key < report.StuckKeys[maxSampleLength-1].Key {
+				stuck := StuckKey{Key: key, Cause: formatCause(t.failure.err), Duration: now - t.failure.startTime}
+				report.StuckKeys = selectFirstKeys(append(report.StuckKeys, stuck))
 			}
 		} else {
 			if t.markTime != 0 {
@@ -127,7 +131,7 @@ func (n *NodeStatus) SumShards() (total ShardStatus) {
 		total.ExportLag = max(total.ExportLag, shard.ExportLag)
 		total.StuckKeys, total.Walks = append(total.StuckKeys, shard.StuckKeys...), append(total.Walks, shard.Walks...)
 	}
-	total.StuckKeys, total.Walks = total.StuckKeys[:min(len(total.StuckKeys), maxSampleLength)], total.Walks[:min(len(total.Walks), maxSampleLength)]
+	total.StuckKeys, total.Walks = selectFirstKeys(total.StuckKeys), total.Walks[:min(len(total.Walks), maxSampleLength)]
 	return total
 }
 
@@ -152,4 +156,10 @@ func (s *Service) publishMetrics(ctx context.Context) {
 		moveBacklogGauge.Set(float64(total.MoveBacklog))
 		stuckKeyGauge.Set(float64(total.StuckCount))
 	}
+}
+
+// selectFirstKeys returns a sample that stays the same from one report to the next.
+func selectFirstKeys(keys []StuckKey) []StuckKey {
+	slices.SortFunc(keys, func(a, b StuckKey) int { return cmp.Compare(a.Key, b.Key) })
+	return keys[:min(len(keys), maxSampleLength)]
 }

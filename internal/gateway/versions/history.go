@@ -118,6 +118,9 @@ func getAttributes(object *bucket.Object) model.Attributes {
 	return attributes
 }
 
+// GetOwner returns the one user other than root who may see object in a history.
+func GetOwner(object *bucket.Object) uint32 { return getAttributes(object).UID }
+
 func (h *History) isVisible(object *bucket.Object) bool {
 	source := getOrigin(object, keymap.ConflictPathMetadataName)
 	if object.Key != h.names.key && source != "" && source != h.names.key { // Shortened keys can be equal.

@@ -63,6 +63,9 @@ func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string,
 	if code := s.checkSquashedAccess(header, header.NodeId, fuse.R_OK); !code.Ok() {
 		return 0, code
 	}
+	if isSyncAttribute(name) {
+		return s.getSyncAttribute(header, name, target)
+	}
 	attributes, code := s.getExtendedAttributes(header)
 	for _, attribute := range attributes {
 		if attribute.Name == name {
@@ -99,6 +102,9 @@ func (s *server) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name stri
 func (s *server) changeExtendedAttribute(header *fuse.InHeader, change *protocol.AttributeChange) fuse.Status {
 	if !strings.HasPrefix(change.Attribute.Name, userNamespace) {
 		return fuse.ENOTSUP
+	}
+	if isSyncAttribute(change.Attribute.Name) {
+		return fuse.EPERM
 	}
 	if code := s.checkSquashedAccess(header, header.NodeId, fuse.W_OK); !code.Ok() {
 		return code

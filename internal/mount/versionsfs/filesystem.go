@@ -24,6 +24,7 @@ const NodeBits = 0b11 << 62
 type Gateway interface {
 	ListVersions(*protocol.ListVersionsRequest) (*protocol.ListVersionsReply, error)
 	FindVersion(*protocol.VersionRequest) (*protocol.Version, error)
+	GetReport(*protocol.ReportRequest) (*protocol.Bytes, error)
 	ReadVersion(*protocol.ReadVersionRequest) (*protocol.Bytes, error)
 }
 

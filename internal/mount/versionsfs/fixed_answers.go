@@ -106,7 +106,7 @@ func (fs *fileSystem) GetXAttr(
 	cancel <-chan struct{}, header *fuse.InHeader, name string, value []byte,
 ) (uint32, fuse.Status) {
 	if isOwnNode(header.NodeId) {
-		return 0, fuse.ENOATTR
+		return fs.getReport(header, name, value)
 	}
 	return fs.RawFileSystem.GetXAttr(cancel, header, name, value)
 }

@@ -20,9 +20,11 @@ const (
 	RoleAdmin
 	// RoleAnonymous is a peer without a certificate, which can only redeem a join token.
 	RoleAnonymous
+	// RoleViewer sees the status, the locks and the conflicts, but no content, and changes nothing.
+	RoleViewer
 )
 
-var roleNames = map[Role]string{RoleNode: "node", RoleHost: "host", RoleAdmin: "admin"}
+var roleNames = map[Role]string{RoleNode: "node", RoleHost: "host", RoleAdmin: "admin", RoleViewer: "viewer"}
 
 func (r Role) String() string {
 	if name, ok := roleNames[r]; ok {
@@ -41,7 +43,7 @@ func ParseRole(name string) (Role, error) {
 			return role, nil
 		}
 	}
-	return 0, fmt.Errorf("unknown role %q: expected node, host or admin", name)
+	return 0, fmt.Errorf("unknown role %q: expected node, host, admin or viewer", name)
 }
 
 // Identity is what the certificate authority asserts about a peer.

@@ -56,26 +56,29 @@ type Result struct {
 }
 
 // InitializeCluster creates a certificate authority, and prepares the first gateway of a new cluster.
-func InitializeCluster(options Options, shardCount, replicaCount int) (*Result, error) {
+func InitializeCluster(options Options, site Site, shardCount, replicaCount int) (*Result, error) {
 	if options.Gateway["bucket"] == "" {
 		return nil, errors.New("--bucket is required")
 	}
 	if err := shard.ValidateCounts(shardCount, replicaCount); err != nil {
 		return nil, err
 	}
-	if err := options.prepareDirectories(pki.RoleNode); err != nil {
-		return nil, err
-	}
-	authority, err := pki.NewAuthority()
+	authority, err := site.openAuthority()
 	if err != nil {
 		return nil, err
 	}
-	founder := membership.Member{ID: 1, Address: options.Gateway["advertise"], Zone: options.Gateway["zone"]}
+	if err := options.prepareDirectories(pki.RoleNode); err != nil {
+		return nil, err
+	}
+	founder := membership.Member{
+		ID: membership.GetFirstNodeID(site.Number), Address: options.Gateway["advertise"], Zone: options.Gateway["zone"],
+	}
 	bundle, err := authority.IssueBundle(pki.Identity{Role: pki.RoleNode, Name: enrollment.GetNodeName(founder.ID), NodeID: founder.ID}, pki.DefaultValidity)
 	if err != nil {
 		return nil, err
 	}
 	layout := placement.NewLayout([]membership.Member{founder}, shardCount, replicaCount)
+	layout.Site = site.Number
 	if err := errors.Join(authority.Save(options.getTLSDirectory()), shard.SaveTopology(options.getDataDirectory(), founder.ID, layout)); err != nil {
 		return nil, err
 	}

@@ -52,8 +52,9 @@ func Serve(node *shard.Node, settings map[string]string) {
 	s := &service{node: node, settings: settings}
 	Register(node.Config().Registry)
 	handleOnLeader(s, CreateToken, operators, s.createToken)
+	handleOnLeader(s, exportMethod, operators, exportAuthority)
 	handleOnLeader(s, rotateMethod, operators, s.rotateAuthority)
-	handleOnLeader(s, renewMethod, operators|pki.RoleHost, s.renewCertificate)
+	handleOnLeader(s, renewMethod, operators|pki.RoleHost|pki.RoleViewer, s.renewCertificate)
 	handleOnLeader(s, forwardJoinMethod, pki.RoleNode, s.enrollHolder)
 	rpc.Handle(node.Mux(), joinMethod, pki.RoleAnonymous, func(ctx context.Context, _ *rpc.Conn, request *joinRequest) (*certificateReply, error) {
 		return membership.CallShard(ctx, node.Router(), statemachine.SystemShard, forwardJoinMethod, request)
@@ -143,7 +144,7 @@ func (s *service) createToken(ctx context.Context, c call, request *TokenRequest
 	case request.UseCount < 1 || request.LifetimeSeconds < 1:
 		return nil, status.Errorf(status.InvalidArgument, "--uses %d and --ttl %ds must be positive", request.UseCount, request.LifetimeSeconds)
 	case grant.Name != "" && (grant.Role == pki.RoleNode || request.UseCount > 1):
-		return nil, status.Errorf(status.InvalidArgument, "--name needs role host or admin, and --uses 1")
+		return nil, status.Errorf(status.InvalidArgument, "--name needs role host, admin or viewer, and --uses 1")
 	case c.phase != PhaseStable:
 		return nil, status.Errorf(status.InvalidArgument, "the certificate authority is being rotated: complete duplexfs certificate rotate-ca first")
 	}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 	"unicode"
@@ -35,7 +36,8 @@ var (
 
 // getPageTemplate parses on first use, because every process of the binary links this package.
 var getPageTemplate = sync.OnceValue(func() *template.Template {
-	return template.Must(template.New("page").Funcs(template.FuncMap{"formatNumber": formatNumber, "quotePath": quotePath}).Parse(pageSource))
+	functions := template.FuncMap{"formatNumber": formatNumber, "quotePath": quotePath, "escapeName": escapeName}
+	return template.Must(template.New("page").Funcs(functions).Parse(pageSource))
 })
 
 func formatNumber(value float64) string {
@@ -48,6 +50,19 @@ func formatNumber(value float64) string {
 		return humanize.FtoaWithDigits(value, 1)
 	}
 	return humanize.Comma(int64(value))
+}
+
+// escapeName shows the direction controls in name as \u202e and so on, because they can make it look like another.
+func escapeName(name string) string {
+	var escaped strings.Builder
+	for _, character := range name {
+		if unicode.Is(unicode.Bidi_Control, character) {
+			fmt.Fprintf(&escaped, `\u%04x`, character)
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	return escaped.String()
 }
 
 // quotePath returns a shell word that names path in any working directory. It has only printable

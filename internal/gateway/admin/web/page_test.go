@@ -39,3 +39,7 @@ func TestQuotedPathIsOneShellWord(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "[/"+path+"]", string(output))
 }
+
+func TestNamesCannotChangeTheDirectionOfText(t *testing.T) {
+	require.Equal(t, `scan\u202efdp.exe é`, escapeName("scan\u202efdp.exe é"))
+}
