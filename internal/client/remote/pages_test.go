@@ -55,7 +55,11 @@ func TestPageAnswersOnlyItsRangeAndOnlyDuringItsLease(t *testing.T) {
 		"other directory": {func(page *leasedPage) { page.reply.Lease.Directory++ }, ""},
 		"expired":         {func(page *leasedPage) { page.request.Duration = 0 }, ""},
 		"refused":         {func(page *leasedPage) { page.reply.Lease.ID = 0 }, ""},
-		"unanswered":      {func(page *leasedPage) { page.loaded, page.request.Duration = nil, time.Millisecond }, ""},
+		"failed call": {func(page *leasedPage) {
+			page.loaded = make(chan struct{})
+			page.setReply(nil)
+		}, ""},
+		"unanswered": {func(page *leasedPage) { page.loaded, page.request.Duration = nil, time.Millisecond }, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			page := newLoadedPage("b", 1, "c", "e")

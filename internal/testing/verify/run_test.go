@@ -14,6 +14,7 @@ import (
 	_ "duplexfs.dev/duplexfs/internal/testing/verify/database/sqlitedriver"
 	"duplexfs.dev/duplexfs/internal/testing/verify/faults"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
 	"duplexfs.dev/duplexfs/internal/testing/verify/workload"
 )
 
@@ -79,7 +80,7 @@ func TestPromisesHoldDuringTakeovers(t *testing.T) {
 			config.Duration, config.FaultInterval = 10*time.Second, 500*time.Millisecond
 			report := Run(t.Context(), config)
 			requireSuccess(t, report)
-			require.Positive(t, report.FaultCounts[name])
+			require.Positive(t, report.FaultCounts[name]+report.FaultCounts[history.SurvivedTakeoverKill])
 		})
 	}
 }

@@ -32,3 +32,22 @@ func TestOnlyABacklogOfManyKeysMakesTheFeedStale(t *testing.T) {
 	feed.finishInterval()
 	require.False(t, feed.IsStale())
 }
+
+// The events of one directory are one sample of the whole feed, so only the lag of their shard shows their backlog.
+func TestBacklogOfOneDirectoryMakesOnlyItsShardStale(t *testing.T) {
+	const age = maxFeedLag + time.Second
+	feed, shards := newFeedLag(), newShardLags(2)
+	feed.recordCanary(clock.Now())
+	for _, key := range []string{"busy/a", "busy/b", "busy/c"} {
+		feed.RecordEvent("busy/", time.Now().Add(-age))
+		feed.RecordShardEvent(1, key, age)
+	}
+	feed.RecordShardEvent(2, "other/a", 0)
+	feed.RecordShardEvent(2, "other/b", 0)
+	feed.finishInterval()
+	shards.addReport(&canaryReport{ServedShards: []uint32{1, 2}, LateShards: feed.getLateShards()})
+	require.False(t, feed.IsStale())
+	require.True(t, shards.IsAnyStale())
+	require.True(t, shards.IsStale(1))
+	require.False(t, shards.IsStale(2))
+}

@@ -29,6 +29,7 @@ type Parameters struct {
 	StoreProfile    string  `json:"store_profile"`
 	Generators      int     `json:"generators"`
 	PinsHosts       bool    `json:"pinned_hosts,omitempty"`
+	PinnedCoreCount int     `json:"pinned_cores,omitempty"` // 0 stands for the default share.
 	IsolatesHosts   bool    `json:"isolated_hosts,omitempty"`
 	// A run with any of the following fields is not the standard workload.
 	BypassesFUSE    bool   `json:"bypasses_fuse,omitempty"`
@@ -87,7 +88,7 @@ func newResults(config *Config) *Results {
 			Documents: config.DocumentCount, DocumentSets: config.getSetCount(),
 			SizeDivisor: config.SizeDivisor, StoreProfile: config.Cluster.StoreProfile, Generators: config.GeneratorCount,
 			BypassesFUSE: config.InProcessHostCount > 0, PinsHosts: config.PinsHosts,
-			IsolatesHosts:  config.IsolatesHosts,
+			PinnedCoreCount: config.PinnedCoreCount, IsolatesHosts: config.IsolatesHosts,
 			HasUniformKeys: config.HasUniformKeys, HasHostAffinity: config.HasHostAffinity,
 		},
 		GeneratorIndex: config.GeneratorIndex,

@@ -143,7 +143,8 @@ type checker struct {
 func newChecker(record *history.History) *checker {
 	record = new(*record)
 	record.Faults = slices.DeleteFunc(slices.Clone(record.Faults), func(fault history.Fault) bool {
-		return fault.Name == history.Takeover || fault.Name == history.Finalization
+		return fault.Name == history.Takeover || fault.Name == history.SurvivedTakeoverKill ||
+			fault.Name == history.Finalization
 	})
 	c := &checker{
 		History:         record,

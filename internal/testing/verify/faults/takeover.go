@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/testing/verify/history"
 )
 
 // maxKillDelay covers the start of a process and its takeover.
@@ -53,6 +54,9 @@ func killTakeover(f *fault) error {
 	err = target.CheckServing(f.ctx)
 	if errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.ECONNABORTED) {
 		return f.restartAfterDelay(target)
+	}
+	if err == nil {
+		f.record.Name = history.SurvivedTakeoverKill
 	}
 	return err
 }

@@ -257,6 +257,8 @@ const LocklessPause = "host-pause-lockless-writer"
 const (
 	// Takeover replaces the process of a mount.
 	Takeover = "host-takeover"
+	// SurvivedTakeoverKill kills a process during a takeover, after which the other one serves the mount.
+	SurvivedTakeoverKill = "host-takeover-kill-survived"
 	// Finalization starts the next cluster version.
 	Finalization = "finalization"
 )
