@@ -28,16 +28,16 @@ func TestLargeMoveSendsTwoHeadsAndOneCopyForEachFile(t *testing.T) {
 		}
 		return err
 	})
-	countRequests := bench.StartRequestMeter(t.Context(), &f.cluster.Info)
-	f.hosts[0].runScript("mv old new")
-	f.runTool("drain")
-	counts := countRequests()
-	// Hedged requests and the checks for lost events add a few.
-	require.Less(t, counts["HeadObject"], int64(fileCount*5/2))
-	require.InDelta(t, fileCount, counts["CopyObject"], 10)
 	expected := tree{}
 	for index := range fileCount {
 		expected[fmt.Sprint("new/", index)] = fmt.Sprint(index)
 	}
+	countRequests := bench.StartRequestMeter(t.Context(), &f.cluster.Info)
+	f.hosts[0].runScript("mv old new")
+	f.waitUntil(func() error { return f.compareBucket(expected) })
+	counts := countRequests()
+	// Hedged requests and the checks for lost events add a few.
+	require.Less(t, counts["HeadObject"], int64(fileCount*5/2))
+	require.InDelta(t, fileCount, counts["CopyObject"], 10)
 	f.waitForTree(expected)
 }

@@ -44,6 +44,9 @@ Against the 4,200/s that the gateways held for some seconds at a time, the secon
 **When the PUTs alone need more than all CPU, the targets are missed.** The feed goes stale, and its backlog keeps the gateway overloaded after the surge. Half of the received events timed out and returned.
 The gate now receives none while 128 imports wait, which lowered that share to 38%. The rest was not traced. Each gateway knows only its own imports, and those of a batch start 0.4 s after its receipt.
 
+Through 20 real mounts with the `s3` profile, `--load 0.015 --surge 14 --object-surge 3` offered 12,600 file operations/s and got 5,626, in one run. There was no election or failure, the slowest host had 96% of
+the mean, and recovery took 9 s. The capacity of that setup was not measured.
+
 That an open gate costs nothing was not measured: the noise was far above any such cost.
 
 ## What failed
