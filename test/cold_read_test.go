@@ -1,6 +1,7 @@
 package test
 
 import (
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -34,21 +35,24 @@ func TestColdReadTakesThreeRequestsInTwoSteps(t *testing.T) {
 	const coldIndex = 5003
 	claim := filepath.Dir(layer.GetKey(coldIndex))
 	var mutex sync.Mutex
-	var requests []string
+	// A slow request can be sent again, so equal ones count once.
+	kindByRequest := map[string]string{}
 	downloadStarted := make(chan struct{})
+	recordDownload := sync.OnceFunc(func() { close(downloadStarted) })
 	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
-		kind := request.Method
-		if request.URL.Query().Has("prefix") {
+		kind, query := request.Method, request.URL.Query()
+		if query.Has("prefix") {
 			kind = "LIST"
 		}
-		if strings.Contains(request.URL.Path+request.URL.Query().Get("prefix"), claim) {
+		isRepairScan := query.Has("delimiter") && query.Get("prefix") == claim+"/"
+		if strings.Contains(request.URL.Path+query.Get("prefix"), claim) && !isRepairScan {
 			mutex.Lock()
-			requests = append(requests, kind)
-			isFirst := slices.Index(requests, kind) == len(requests)-1
+			kindByRequest[request.Method+request.RequestURI] = kind
 			mutex.Unlock()
-			if kind == http.MethodGet && isFirst {
-				close(downloadStarted)
-			} else if kind == http.MethodHead {
+			switch kind {
+			case http.MethodGet:
+				recordDownload()
+			case http.MethodHead:
 				select {
 				case <-downloadStarted:
 				case <-time.After(conditionTimeout / 4):
@@ -62,5 +66,5 @@ func TestColdReadTakesThreeRequestsInTwoSteps(t *testing.T) {
 
 	mutex.Lock()
 	defer mutex.Unlock()
-	require.ElementsMatch(t, []string{"LIST", "HEAD", "GET"}, requests)
+	require.ElementsMatch(t, []string{"LIST", "HEAD", "GET"}, slices.Collect(maps.Values(kindByRequest)))
 }

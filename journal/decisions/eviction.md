@@ -20,9 +20,9 @@ Inode numbers, times, permissions, locks, open descriptors and NFS file handles 
 | During an eviction | Outcome |
 |---|---|
 | A lookup | It reads the resident row before the command, and the same bytes from the page after it. An object is deleted 10 s after its last reference; a slower reader finds it gone, sees that the index has changed, and starts again |
-| A save, rename, import or chmod of a selected row | The command carries a digest of the uploaded rows. It no longer matches, so the rows stay and the object is deleted |
+| A save, rename, import or chmod of a selected row | The reservation raises a write barrier over the range, and the leader then reads the rows again. A later write records its key there, so the rows stay and the object is deleted |
 | A create in the range | The new row stays resident inside the range of the page. Scans merge the two |
-| A lock | The pin rules run again in the command. Even without that, the unlock would only wait for a load |
+| A lock | The leader asks the pin rules again after the reservation. After a later lock, the unlock only waits for a load |
 | A move, a late or a duplicated event | They are commands and messages like any other. A delivery stops at its first message with a fault, keeps the earlier ones, and continues after the load |
 | A load of a page that is being merged | The fingerprints of the replaced page differ, so the merge is refused |
 | A leader change | Objects are reserved for one term before their upload. The next leader deletes those that no page refers to, and a late command of the former one is refused |
@@ -52,8 +52,9 @@ extended attributes, hard links, conflict copies, FIFOs and sockets, saves withi
 
 ## Found on the way
 
-Both came from the end-to-end suite under a limit of 1 KiB.
-
-- A proxy's maintenance page with status 200 counted as a corrupt page. A response now needs the requested version id, and an absence needs a listing.
+- **The first version made replicas diverge during a rolling upgrade.** The command compared a digest of the rows' bytes, and two builds encode one record differently. A tester found it with a limit of 1 KiB;
+  the explorer has one replica and could not. The write barrier uses only keys. One constraint remains: a build that reads other rows for the same command would fault differently, so such a change needs a
+  new cluster version. Followers that read through pages while they apply would lift it, at the price of a bucket request inside the apply loop.
+- In the end-to-end suite under a limit of 1 KiB, a proxy's maintenance page with status 200 counted as a corrupt page. A response now needs the requested version id, and an absence needs a listing.
 - `recover` keeps the records of saves within their race window, and dropped the evicted ones. They are now pinned.
 - A command that evicts rows of the index and others would fault on a page that it has just created, for ever. One batch has only one kind.

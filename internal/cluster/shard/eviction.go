@@ -113,6 +113,10 @@ func (s *sweeper) enforceLimit(ctx context.Context) {
 			s.publishStateMetrics()
 		}
 	}
+	totalBytes, _ := s.eviction.getSize()
+	if totalBytes > s.limit { // The end of a race window unpins rows without any command.
+		s.eviction.hasChanged.Store(true)
+	}
 	s.eviction.setGrowthAlarm(s.limit * startPercent / 100)
 }
 
@@ -182,22 +186,13 @@ func (s *sweeper) evictGroups(ctx context.Context, groups []statemachine.RowGrou
 		return s.planEviction(ctx, &groups[index], &plans[index])
 	})
 
-	var uploads []pageUpload
-	reserved := &statemachine.PageObjects{}
-	for _, plan := range plans {
-		for index := range plan.contents {
-			object := &plan.Pages[index].Object
-			uploads = append(uploads, pageUpload{object, &plan.contents[index]})
-			reserved.Objects = append(reserved.Objects, statemachine.PageObject{ID: object.ID})
-		}
-	}
-	_, err := statemachine.ReservePages.Call(ctx, s.Leader, s.Shard, reserved)
+	batch := &statemachine.EvictionBatch{BarrierID: generateID()}
+	uploads, err := s.reservePages(ctx, batch.BarrierID, groups, plans)
 	if err != nil {
 		return err
 	}
 	uploadErr := runConcurrently(len(uploads), func(index int) error { return s.uploadPage(ctx, uploads[index]) })
 
-	batch := &statemachine.EvictionBatch{}
 	for _, plan := range plans {
 		plan.addToBatch(batch)
 	}
@@ -208,6 +203,40 @@ func (s *sweeper) evictGroups(ctx context.Context, groups []statemachine.RowGrou
 	s.evictedCount += result.RowCount
 	evictedRowCount.Add(float64(result.RowCount))
 	return cmp.Or(planErr, uploadErr)
+}
+
+// reservePages returns the uploads of those of plans whose groups have not changed before the barrier was raised.
+func (s *sweeper) reservePages(
+	ctx context.Context, barrierID uint64, groups []statemachine.RowGroup, plans []evictionPlan,
+) (uploads []pageUpload, err error) {
+	reservation := &statemachine.Reservation{Barrier: statemachine.MakeBarrier(barrierID, groups)}
+	for _, plan := range plans {
+		for _, page := range plan.Pages {
+			reservation.Objects = append(reservation.Objects, statemachine.PageObject{ID: page.Object.ID})
+		}
+	}
+	_, err = statemachine.ReservePages.Call(ctx, s.Leader, s.Shard, reservation)
+	if err != nil {
+		return nil, err
+	}
+	err = s.Read(ctx, func(view *statemachine.View) {
+		uploads = nil
+		for planIndex, plan := range plans {
+			if !view.IsStillEvictable(s.getTime(), &groups[planIndex]) {
+				continue
+			}
+			for index := range plan.contents {
+				uploads = append(uploads, pageUpload{&plan.Pages[index].Object, &plan.contents[index]})
+			}
+		}
+	})
+	return uploads, err
+}
+
+func generateID() uint64 {
+	var id [8]byte
+	_, _ = rand.Read(id[:]) // It never fails.
+	return binary.BigEndian.Uint64(id[:])
 }
 
 // evictionPlan has no pages if its group is skipped.
@@ -232,10 +261,8 @@ func (s *sweeper) planEviction(ctx context.Context, group *statemachine.RowGroup
 	plan.Eviction, plan.contents = group.PlanEviction(replaced, pageBytes)
 	for index := range plan.Pages {
 		object := &plan.Pages[index].Object
-		var id [8]byte
-		_, _ = rand.Read(id[:]) // It never fails.
-		_, _ = rand.Read(object.Secret[:])
-		object.ID = binary.BigEndian.Uint64(id[:])
+		object.ID = generateID()
+		_, _ = rand.Read(object.Secret[:]) // It never fails.
 	}
 	return nil
 }

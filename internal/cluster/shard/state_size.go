@@ -22,9 +22,11 @@ import (
 
 const (
 	measuredRowCount = 512
-	// A scan pauses for measurementPauseFactor times its work, and the next one for measurementIntervalFactor times.
-	measurementPauseFactor    = 4
-	measurementIntervalFactor = 1000
+	// A scan pauses for measurementPauseFactor times its work.
+	measurementPauseFactor = 4
+	// measurementIntervalPerRow gives the scans about a thousandth of the time. A measured duration would include the
+	// waits for a processor.
+	measurementIntervalPerRow = time.Millisecond
 	// minMeasurementPause spares the scan of a small shard its timers.
 	minMeasurementPause = 4 * time.Millisecond
 )
@@ -145,14 +147,14 @@ func (l *Leader) measureIfDue(ctx context.Context) {
 	}
 	size := &statemachine.StateSize{}
 	var cursor []byte
-	var busyTime, pause time.Duration
+	var interval, pause time.Duration
 	for isFirst := true; isFirst || cursor != nil; isFirst = false {
 		startTime := clock.Now()
 		err := l.ReadLocal(func(view *statemachine.View) {
 			cursor = view.MeasureRows(l.getTime(), cursor, measuredRowCount, size)
 		})
-		duration := clock.Now() - startTime
-		busyTime, pause = busyTime+duration, pause+duration*measurementPauseFactor
+		interval += measuredRowCount * measurementIntervalPerRow
+		pause += (clock.Now() - startTime) * measurementPauseFactor
 		if err == nil && pause >= minMeasurementPause {
 			err, pause = clock.Sleep(ctx, pause), 0
 		}
@@ -160,7 +162,7 @@ func (l *Leader) measureIfDue(ctx context.Context) {
 			return
 		}
 	}
-	e.nextScanTime = clock.Now() + max(evictionInterval/2, busyTime*measurementIntervalFactor)
+	e.nextScanTime = clock.Now() + interval
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.measured = size

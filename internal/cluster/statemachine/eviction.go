@@ -5,18 +5,17 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 // An eviction has three steps: ReservePages records the objects, so that none can leak, the leader uploads them, and
-// EvictRows replaces the rows if they still equal the upload. Each command is safe to repeat, to delay and to omit.
+// EvictRows replaces the rows unless they have been written since. Each command is safe to delay and to omit, and all
+// but ReservePages to repeat. Only the leader itself proposes them, so no router repeats that.
 var (
 	// ReservePages precedes the upload of objects.
-	ReservePages = NewCommand[PageObjects, wire.Empty](1260, "paging.reserve_pages")
+	ReservePages = NewCommand[Reservation, wire.Empty](1260, "paging.reserve_pages")
 	// EvictRows applies each eviction that is still valid, and ends the reservation of all objects in the batch.
 	EvictRows = NewCommand[EvictionBatch, EvictionResult](1261, "paging.evict_rows")
 	// LoadRows makes evicted rows resident. It skips those that their pages no longer have.
@@ -45,7 +44,8 @@ func isReserved(txn *Txn, object *PageObject) bool {
 	return record != nil && record.Term == txn.Term
 }
 
-func reservePages(txn *Txn, request *PageObjects) (*wire.Empty, error) {
+func reservePages(txn *Txn, request *Reservation) (*wire.Empty, error) {
+	raiseBarrier(txn, &request.Barrier)
 	for _, object := range request.Objects {
 		record := &UnreferencedPage{Object: PageObject{ID: object.ID}, Term: txn.Term}
 		kv.SetRecord(txn, makeUnreferencedKey(object.ID), record)
@@ -99,9 +99,17 @@ func (p *Page) countEvictedRows() (rowCount int) {
 
 func evictRows(txn *Txn, batch *EvictionBatch) (*EvictionResult, error) {
 	result, totals := &EvictionResult{}, GetPageTotals(txn)
+	isUnchanged := make([]bool, len(batch.Evictions))
+	for index := range batch.Evictions {
+		isUnchanged[index] = areRowsUnchanged(txn, batch.BarrierID, batch.Evictions[index].Keys)
+	}
+	barrier := txn.paged.getBarrier()
+	if barrier != nil && barrier.ID == batch.BarrierID {
+		removeBarrier(txn)
+	}
 	for index := range batch.Evictions {
 		eviction := &batch.Evictions[index]
-		if isEvictionValid(txn, eviction) {
+		if isUnchanged[index] && arePagesValid(txn, eviction) {
 			applyEviction(txn, eviction, &totals)
 			result.RowCount += len(eviction.Keys)
 			continue
@@ -118,19 +126,10 @@ func evictRows(txn *Txn, batch *EvictionBatch) (*EvictionResult, error) {
 	return result, nil
 }
 
-// isEvictionValid reports whether the pages of eviction have exactly the rows that it removes. A row that has been
-// added to their range since the upload stays resident.
-func isEvictionValid(txn *Txn, eviction *Eviction) bool {
-	resident := &Residents{txn.paged.resident, LeaderTime{txn.Term, txn.Uptime}}
-	rows := make([]Row, len(eviction.Keys))
-	for index, key := range eviction.Keys {
-		rows[index] = Row{Key: key, Value: resident.Get(key)}
-		if rows[index].Value == nil || txn.registry.getPinReason(resident, key, rows[index].Value) != "" {
-			return false
-		}
-	}
-	isUnreserved := func(page Page) bool { return !isReserved(txn, &page.Object) }
-	if computeDigest(rows) != eviction.Digest || slices.ContainsFunc(eviction.Pages, isUnreserved) {
+// arePagesValid reports whether the pages of eviction can enter the index. A row that has been added to their range
+// since the upload stays resident.
+func arePagesValid(txn *Txn, eviction *Eviction) bool {
+	if slices.ContainsFunc(eviction.Pages, func(page Page) bool { return !isReserved(txn, &page.Object) }) {
 		return false
 	}
 	first, last := eviction.Pages[0].First, eviction.Pages[len(eviction.Pages)-1].Last
@@ -166,7 +165,6 @@ func applyEviction(txn *Txn, eviction *Eviction, totals *PageTotals) {
 		totals.addPage(page, 1)
 	}
 	kv.SetRecord(txn, pageTotalsKey, totals)
-	txn.paged.hasPages, txn.paged.isPagedKnown = true, true
 }
 
 func removePage(txn *Txn, page *Page) {
@@ -201,18 +199,6 @@ func loadRows(txn *Txn, batch *LoadBatch) (*wire.Empty, error) {
 		kv.SetRecord(txn, pageTotalsKey, &totals)
 	}
 	return nil, nil
-}
-
-func computeDigest(rows []Row) uint64 {
-	digest := xxhash.New()
-	var lengths [8]byte
-	for _, row := range rows {
-		binary.BigEndian.PutUint64(lengths[:], uint64(len(row.Key))<<32|uint64(len(row.Value)))
-		_, _ = digest.Write(lengths[:]) // It never fails.
-		_, _ = digest.Write(row.Key)
-		_, _ = digest.Write(row.Value)
-	}
-	return digest.Sum64()
 }
 
 // Validate implements Validator. A batch with rows of the index and others could fault on a page that it creates.

@@ -79,10 +79,30 @@ func measureRows(rows []Row) (byteCount int64) {
 	return byteCount
 }
 
+// MakeBarrier returns the barrier for groups, which are those of one Selection.
+func MakeBarrier(id uint64, groups []RowGroup) WriteBarrier {
+	barrier := WriteBarrier{ID: id}
+	if len(groups) > 0 {
+		lastRows := groups[len(groups)-1].Rows
+		barrier.First, barrier.Last = groups[0].Rows[0].Key, lastRows[len(lastRows)-1].Key
+	}
+	return barrier
+}
+
+// IsStillEvictable reports whether the rows of group are unchanged and not pinned. The leader asks that after
+// ReservePages, whose barrier covers all later writes.
+func (v *View) IsStillEvictable(now LeaderTime, group *RowGroup) bool {
+	resident := &Residents{v.paged.resident, now}
+	return !slices.ContainsFunc(group.Rows, func(row Row) bool {
+		return !bytes.Equal(resident.Get(row.Key), row.Value) ||
+			v.paged.registry.getPinReason(resident, row.Key, row.Value) != ""
+	})
+}
+
 // PlanEviction returns the eviction of g, and the content of each of its pages, which have about equal sizes of up to
 // pageBytes. replaced is the content of g.Page, or nil. The caller sets each Page.Object.
 func (g *RowGroup) PlanEviction(replaced *PageContent, pageBytes int64) (Eviction, []PageContent) {
-	eviction := Eviction{Digest: computeDigest(g.Rows), Replaced: g.Page}
+	eviction := Eviction{Replaced: g.Page}
 	for _, row := range g.Rows {
 		eviction.Keys = append(eviction.Keys, row.Key)
 	}

@@ -255,6 +255,36 @@ func TestRowThatChangesDuringItsUploadStaysResident(t *testing.T) {
 	}
 }
 
+// During a rolling upgrade, two builds store different bytes for one record.
+func TestReplicasWithDifferentEncodingsEvictAlike(t *testing.T) {
+	for _, isWritten := range []bool{false, true} {
+		leader := newPagingFixture(t)
+		leader.writeSequence(3)
+		upload := leader.UploadRows(1, 32<<10, isNeverUsed)
+		follower := &pagingFixture{t, leader.Clone(), leader.expected}
+		key := makeRowKey(firstPagedTable, 1)
+		follower.States[1].Set(key, make([]byte, 201))
+		expectedCount := 3
+		if isWritten { // Only the follower's bytes change.
+			leader.writeRows(row{Key: key, Value: make([]byte, 200)})
+			follower.writeRows(row{Key: key, Value: make([]byte, 202)})
+			expectedCount = 0
+		}
+		require.Equal(t, expectedCount, leader.EvictRows(1, upload))
+		require.Equal(t, expectedCount, follower.EvictRows(1, upload))
+		require.Equal(t, statemachine.GetPageTotals(leader.States[1]), statemachine.GetPageTotals(follower.States[1]))
+	}
+}
+
+func TestLeaderSkipsARowThatChangedBeforeTheBarrier(t *testing.T) {
+	f, now := newPagingFixture(t), statemachine.LeaderTime{}
+	f.writeSequence(3)
+	group := &f.NewView(1).SelectUnusedRows(now, nil, -1, 32<<10, isNeverUsed).Groups[0]
+	require.True(t, f.NewView(1).IsStillEvictable(now, group))
+	f.writeRows(row{Key: makeRowKey(firstPagedTable, 1), Value: []byte("changed")})
+	require.False(t, f.NewView(1).IsStillEvictable(now, group))
+}
+
 func TestPinnedRowsAreReportedAndStayResident(t *testing.T) {
 	f := newPagingFixture(t)
 	key := makeRowKey(firstPagedTable, 1)

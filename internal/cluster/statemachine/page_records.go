@@ -2,7 +2,7 @@ package statemachine
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Row PageObject Page PageContent PageTotals UnreferencedPage PageObjects
-//msgp:vartuple Eviction EvictionBatch EvictionResult LoadedRow LoadedPage LoadBatch
+//msgp:vartuple WriteBarrier Reservation Eviction EvictionBatch EvictionResult LoadedRow LoadedPage LoadBatch
 
 // Row is a key and its value.
 type Row struct {
@@ -37,7 +37,7 @@ type Page struct {
 	Time int64
 }
 
-// PageTotals describes the pages of a shard. Only a shard that has evicted a row has this record.
+// PageTotals describes the pages of a shard. Only a shard that has begun an eviction has this record.
 type PageTotals struct{ PageCount, RowCount, ByteCount int64 }
 
 // UnreferencedPage is an object that can exist in the store, and that no Page refers to.
@@ -50,11 +50,23 @@ type UnreferencedPage struct {
 // PageObjects is a list of objects.
 type PageObjects struct{ Objects []PageObject }
 
+// WriteBarrier watches the keys from First to Last, during Term. See write_barrier.go.
+type WriteBarrier struct {
+	ID    uint64
+	First []byte `msg:",zerocopy"`
+	Last  []byte `msg:",zerocopy"`
+	Term  uint64
+}
+
+// Reservation is the request of ReservePages. Barrier replaces the previous one of the shard.
+type Reservation struct {
+	Objects []PageObject
+	Barrier WriteBarrier
+}
+
 // Eviction moves the resident rows with Keys, and the remaining rows of Replaced, to Pages.
 type Eviction struct {
-	Keys [][]byte
-	// Digest is that of those resident rows, as Pages have them.
-	Digest   uint64
+	Keys     [][]byte
 	Replaced *Page
 	Pages    []Page
 }
@@ -64,6 +76,8 @@ type EvictionBatch struct {
 	Evictions []Eviction
 	// Abandoned lists the reserved objects whose evictions have failed before the command.
 	Abandoned []PageObject
+	// BarrierID is that of the Reservation.
+	BarrierID uint64
 }
 
 // EvictionResult is the response of EvictRows.

@@ -17,6 +17,9 @@ import (
 // An access to a page is a fault. The operation continues as if the rows were absent, so that one attempt finds all
 // its faults, and its outcome is then discarded. A query runs again with the contents of the pages. A command must not
 // depend on the memory of one replica, so it runs again after LoadRows. See journal/decisions/eviction.md.
+//
+// Each replica must fault alike. So the keys of paged tables that a command reads and writes are part of its effect,
+// which only a new Txn.ClusterVersion may change. No decision here depends on the bytes of a resident row.
 
 const (
 	tablePage             = 0x07 // Page.Last: Page. This table is itself paged.
@@ -216,6 +219,10 @@ type pagedTxn struct {
 	writer kv.Txn
 	// sizeChange is the growth of the resident rows of paged tables, in bytes. It is 0 without a usage.
 	sizeChange int64
+
+	term           uint64
+	barrier        *WriteBarrier
+	isBarrierKnown bool
 }
 
 func (t *pagedTxn) Set(key, value []byte) {
@@ -238,6 +245,8 @@ func (t *pagedTxn) prepareWrite(key, value []byte) {
 	previous := t.resident.Get(key)
 	if previous == nil && t.canFault() {
 		t.getEvicted(key)
+	} else if t.canFault() {
+		t.recordWriteInBarrier(key)
 	}
 	t.countWrite(key, previous, value)
 }

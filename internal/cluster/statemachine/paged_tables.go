@@ -30,7 +30,7 @@ type Residents struct {
 	LeaderTime
 }
 
-// PinRule examines one row. It must be deterministic.
+// PinRule examines one row. Only a leader asks it, so a row that is pinned during its upload can still be evicted.
 type PinRule func(resident *Residents, key, value []byte) PinReason
 
 // PinNoRow is the PinRule of a table whose rows can all be evicted.
@@ -39,7 +39,7 @@ func PinNoRow(*Residents, []byte, []byte) PinReason { return "" }
 // AddPagedTable permits the eviction of the rows of table that rule does not pin. No command may then scan a range of
 // that table whose length has no bound.
 func (r *Registry) AddPagedTable(table byte, rule PinRule) {
-	if table <= tablePageTotals || table == 0xff {
+	if table <= tableWriteBarrier || table == 0xff {
 		panic("the paged tables must lie between the page index and table 0xff")
 	}
 	if !r.HasPagedTables() {
@@ -63,7 +63,7 @@ func (r *Registry) getPinReason(resident *Residents, key, value []byte) PinReaso
 
 // findLastPagedTable examines the tables in [start, end). A scan that begins in the page index ends there.
 func (r *Registry) findLastPagedTable(start, end []byte) (table byte, exists bool) {
-	if len(start) == 0 || start[0] <= tablePageTotals {
+	if len(start) == 0 || start[0] <= tableWriteBarrier {
 		return tablePage, len(start) > 0 && start[0] == tablePage
 	}
 	table = 0xfe

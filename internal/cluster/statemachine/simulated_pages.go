@@ -71,9 +71,10 @@ func (s *Simulator) runPagingCommand(shard ShardID, id OperationID, request wire
 
 // UploadRows runs the steps before EvictRows, for each row of shard that is neither used nor pinned.
 func (s *Simulator) UploadRows(shard ShardID, pageBytes int64, isUsed func(key []byte) bool) *EvictionBatch {
-	batch, reserved := &EvictionBatch{}, &PageObjects{}
-	now := LeaderTime{s.Term, s.Uptime}
-	for _, group := range s.NewView(shard).SelectUnusedRows(now, nil, -1, pageBytes, isUsed).Groups {
+	groups := s.NewView(shard).SelectUnusedRows(LeaderTime{s.Term, s.Uptime}, nil, -1, pageBytes, isUsed).Groups
+	s.lastPageID++
+	batch, reserved := &EvictionBatch{BarrierID: s.lastPageID}, &Reservation{Barrier: MakeBarrier(s.lastPageID, groups)}
+	for _, group := range groups {
 		var replaced *PageContent
 		if group.Page != nil {
 			replaced = s.getPage(group.Page)

@@ -69,7 +69,7 @@ func (r *Registry) NewTxn(state kv.Txn, position LogPosition) *Txn {
 		state, reverter = undo, undo
 	}
 	txn := &Txn{Txn: state, LogPosition: position, registry: r, reverter: reverter}
-	txn.paged = pagedTxn{pagedReader: pagedReader{resident: state, registry: r}, writer: state}
+	txn.paged = pagedTxn{pagedReader: pagedReader{resident: state, registry: r}, writer: state, term: position.Term}
 	if r.HasPagedTables() {
 		txn.Txn = &txn.paged
 	}

@@ -298,6 +298,7 @@ func (r *rangeImport) splitRange(ctx context.Context, group *errgroup.Group, key
 			r.spareWorkers.Release(1)
 			return keys, err
 		}
+		r.visitCount.Add(1)
 		upper := bucketsync.KeyRange{After: bound, Last: lower.Last}
 		lower.Last = bound
 		if len(probe.Versions) == 0 && probe.IsTruncated || len(probe.Versions) > 0 && probe.Versions[0].Key <= upper.Last {
