@@ -150,8 +150,12 @@ func (c *Client) lookupInPage(location model.Location, isRead bool) *protocol.Lo
 		return nil
 	}
 	c.prefetchFiles(location.Directory, answer.upcoming)
-	// The check of a listing covers its files, and the names that it lacks.
-	reply, checked := &protocol.LookupReply{}, model.Location{Directory: location.Directory}
+	reply, checked := &protocol.LookupReply{}, location
+	// The check of a listing covers its files and the names that it lacks. That of a large directory takes longer, so
+	// only a program that has listed it relies on that.
+	if answer.isScanned || answer.page.request.Start == "" && !answer.page.reply.More {
+		checked.Name = ""
+	}
 	if entry := answer.entry; entry != nil {
 		reply.Found, reply.Snapshot, reply.HasExtents = true, entry.Snapshot, entry.HasExtents
 	}

@@ -59,6 +59,8 @@ type pageAnswer struct {
 	page *leasedPage
 	// entry is nil if the name is absent.
 	entry *protocol.PageEntry
+	// isScanned is that of the directory.
+	isScanned bool
 	// upcoming are the entries whose content should be fetched now.
 	upcoming []protocol.PageEntry
 }
@@ -93,7 +95,7 @@ func (c *Client) findInPages(location model.Location, isRead bool) pageAnswer {
 		page := state.findPage(location.Name)
 		answer, index := page.findEntry(location.Name)
 		if answer.page != nil && clock.Now() < state.expiry {
-			state.hitCount++
+			state.hitCount, answer.isScanned = state.hitCount+1, state.isScanned
 			c.readNextPageAhead(state, page, index)
 			if isRead && answer.entry != nil && state.isScanned {
 				answer.upcoming = t.content.recordRead(page, index, c.config.CacheBytes)

@@ -36,7 +36,11 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 	isAuthorized := err == nil || status.Is(err, status.Unlisted)
 	needsCheck := isAuthorized && request.CheckBucket
 	if request.After == "" && err == nil && !needsCheck {
-		c.Syncer.NoteListing(request.Directory)
+		if reply.More {
+			c.Syncer.NoteListing(request.Directory)
+		} else {
+			c.Syncer.NoteImportedListing(request.Directory)
+		}
 		needsCheck = c.Syncer.NeedsCheck(model.Location{Directory: request.Directory})
 	}
 	if request.After == "" && needsCheck && request.AcceptsEmptyPage {

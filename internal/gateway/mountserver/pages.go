@@ -48,7 +48,7 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 		return &protocol.Page{}, nil
 	}
 	page.Lease.ID, page.Version, page.Delay = lease.ID, lease.Version, delay
-	c.Syncer.NoteListing(page.Lease.Directory) // The host can crash before it reports its use of the page.
+	c.Syncer.NoteImportedListing(page.Lease.Directory) // The host can crash before it reports its use of the page.
 	for index := range page.Entries {
 		c.term.progress.applyProgress(&page.Entries[index].Snapshot.Stat)
 	}

@@ -60,6 +60,8 @@ func (s *fakeSyncer) NoteOverdue(location model.Location) { s.NoteOpen(location,
 
 func (s *fakeSyncer) NoteFile(location model.Location) { s.NoteOpen(location, false) }
 
+func (s *fakeSyncer) NoteImportedListing(directory model.InodeID) { s.NoteListing(directory) }
+
 func (s *fakeSyncer) NoteListing(directory model.InodeID) {
 	s.NoteOpen(model.Location{Directory: directory}, false)
 }

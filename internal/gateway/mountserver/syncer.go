@@ -51,6 +51,8 @@ type Syncer interface {
 	NoteOverdue(location model.Location)
 	// NoteListing is NoteOpen for a directory that a host lists.
 	NoteListing(directory model.InodeID)
+	// NoteImportedListing is NoteListing for a directory whose first listing is known to be complete.
+	NoteImportedListing(directory model.InodeID)
 	// ImportSubtree returns once directory and all its descendants are listed.
 	ImportSubtree(ctx context.Context, directory model.InodeID) error
 	// PollImport starts ImportSubtree if necessary, and waits for it for a short time.

@@ -46,6 +46,8 @@ const (
 	// succeeded. That proves as much as a HEAD.
 	nameWriting
 	nameWritten
+	// listingImported is the state of a listing whose check need not import the directory first, which can take minutes.
+	listingImported
 )
 
 type usedName struct {
@@ -62,14 +64,13 @@ func (s *Service) NoteOpen(location model.Location, isAbsent bool) {
 	s.usedNames.addName(location, state)
 }
 
-// NoteFile is NoteOpen for a name that is known to be no directory. The check of a listing covers the files of its
-// directory, so a scan costs no request for each of them.
+// NoteFile is NoteOpen for a name that is known to be no directory. The check of an imported directory covers its
+// files, so a scan costs no request for each of them.
 func (s *Service) NoteFile(location model.Location) {
 	n := &s.usedNames
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	_, isCovered := n.members[model.Location{Directory: location.Directory}]
-	if !isCovered {
+	if n.members[model.Location{Directory: location.Directory}] != listingImported {
 		n.addNameLocked(location, nameFound)
 	}
 }
@@ -84,6 +85,11 @@ func (s *Service) NoteOverdue(location model.Location) {
 // NoteListing is NoteOpen for a directory that a host lists.
 func (s *Service) NoteListing(directory model.InodeID) {
 	s.usedNames.addName(model.Location{Directory: directory}, nameFound)
+}
+
+// NoteImportedListing is NoteListing for a directory whose first listing is known to be complete.
+func (s *Service) NoteImportedListing(directory model.InodeID) {
+	s.usedNames.addName(model.Location{Directory: directory}, listingImported)
 }
 
 func (n *usedNames) addName(location model.Location, state nameState) {
@@ -103,7 +109,7 @@ func (n *usedNames) addNameLocked(location model.Location, state nameState) {
 func (n *usedNames) appendName(location model.Location, state nameState, delay time.Duration) (isAppended bool) {
 	previous, isQueued := n.members[location]
 	switch {
-	case isQueued && previous != state:
+	case isQueued && previous != state && previous != listingImported:
 		n.members[location] = state
 	case isQueued:
 	case len(n.queue) >= maxUsedNameCount:

@@ -52,3 +52,15 @@ func TestOnlyAWriteThatBeginsAfterTheLastUseReplacesItsCheck(t *testing.T) {
 		require.Equal(t, expected, names.listNames()[0].state == nameWritten, steps)
 	}
 }
+
+func TestOnlyTheListingOfAnImportedDirectoryCoversItsFiles(t *testing.T) {
+	var service Service
+	partial, imported := model.Location{Directory: 1, Name: "file"}, model.Location{Directory: 2, Name: "file"}
+	service.NoteImportedListing(imported.Directory)
+	for _, location := range []model.Location{partial, imported} {
+		service.NoteListing(location.Directory)
+		service.NoteFile(location)
+	}
+	require.True(t, service.usedNames.HasName(partial))
+	require.False(t, service.usedNames.HasName(imported))
+}
