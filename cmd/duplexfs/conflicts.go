@@ -50,7 +50,7 @@ type conflictListOptions struct {
 }
 
 func (o *conflictListOptions) addFlags(flags *pflag.FlagSet, defaultKind string, defaultLimit int) {
-	flags.StringVar(&o.filter.Kind, "kind", defaultKind, "only conflict copies (conflict), or only retained copies (retained)")
+	flags.StringVar(&o.filter.Kind, "kind", defaultKind, "only copies of this kind: conflict or retained")
 	flags.StringSliceVar(&o.filter.Causes, "cause", nil, "only copies with one of these causes")
 	flags.DurationVar(&o.filter.MinAge, "older-than", 0, "only copies that were made at least this long ago")
 	flags.DurationVar(&o.filter.MaxAge, "newer-than", 0, "only copies that were made at most this long ago")
@@ -68,7 +68,8 @@ func (o *conflictListOptions) fetchCopies(ctx context.Context, call systemCall) 
 	if o.filter.Kind == admin.KindConflict {
 		limit = 0
 	}
-	copies, isTruncated, err := admin.NewClient(call.client.Router).ListAllCopies(ctx, path.Join(call.arguments...), limit)
+	client := admin.NewClient(call.client.Router)
+	copies, isTruncated, err := client.ListAllCopies(ctx, path.Join(call.arguments...), limit)
 	if isTruncated {
 		fmt.Fprintln(os.Stderr, "More retained copies exist; name a directory, or raise --retained-limit.")
 	}

@@ -25,7 +25,7 @@ func addBulkResolveCommand(group *cobra.Command) {
 		Short: "Resolve every conflict below a directory that has a given cause and age",
 		Long: "Resolve what duplexfs conflicts list shows for the same path and flags.\n" +
 			"Retained copies are deleted only under --kind retained. It can be interrupted and run again.",
-		Example: "  duplexfs conflicts resolve-all claims/2027 --cause killed-writer --older-than 168h --keep current --dry-run",
+		Example: "  duplexfs conflicts resolve-all claims/2027 --cause killed-writer --keep current --dry-run",
 		Args:    cobra.ExactArgs(1),
 	}).Flags()
 	options.addFlags(flags, admin.KindConflict, 100_000)
@@ -53,7 +53,8 @@ func (o *bulkResolveOptions) resolveConflicts(ctx context.Context, call systemCa
 		})
 	}
 	bar := progress.NewBar("copies", int64(len(copies)))
-	result := admin.NewClient(call.client.Router).ResolveConflicts(ctx, copies, admin.Side(o.keep), func() { bar.Add(1) })
+	client := admin.NewClient(call.client.Router)
+	result := client.ResolveConflicts(ctx, copies, admin.Side(o.keep), func() { bar.Add(1) })
 	bar.Finish()
 	err = call.printReport(result, result.Print)
 	if err == nil && len(result.CauseByPath) > 0 {

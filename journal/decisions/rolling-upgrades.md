@@ -20,6 +20,12 @@ The cost is one atomic load for each proposed command and each log batch.
 
 ## The test build
 
-A real next release does not exist, so `verify build-next` makes one with `go build -overlay`. It has version 5, appends a field to each record and message
-of up to 14 fields, and once finalized stores lock records that version 4 cannot decode. It does not change the effect of any command, so it checks the
+A real next release does not exist, so `verify build-next` makes one with `go build -overlay`. It has version 5, appends a field to each record and message,
+but not to the structs inside them, and once finalized stores lock records that version 4 cannot decode. It does not change the effect of any command, so it checks the
 mechanism and not a future release's discipline. `verify --binary PREVIOUS --upgrade-binary NEW` is for that.
+
+## Wrong guess
+
+I had assumed that no command depends on the bytes of an encoding. An independent tester ran the upgrade with a state limit of 1 KiB, and replicas diverged: an eviction
+compared a digest of raw rows ([eviction](eviction.md)). A search for others found the stored hash of a moved object, which now has a fixed encoding.
+The first test build also left the records with over 14 fields unchanged, which include the two main ones.

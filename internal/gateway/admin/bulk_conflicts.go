@@ -39,7 +39,8 @@ func (f *ConflictFilter) Validate() error {
 func (f *ConflictFilter) SelectCopies(copies []Conflict) []Conflict {
 	return slices.DeleteFunc(copies, func(conflict Conflict) bool {
 		age := max(time.Since(conflict.Time), 0)
-		return f.Kind != "" && conflict.Kind != f.Kind || len(f.Causes) > 0 && !slices.Contains(f.Causes, conflict.Cause) ||
+		return f.Kind != "" && conflict.Kind != f.Kind ||
+			len(f.Causes) > 0 && !slices.Contains(f.Causes, conflict.Cause) ||
 			age < f.MinAge || f.MaxAge > 0 && age > f.MaxAge
 	})
 }
@@ -61,17 +62,20 @@ func ValidateSide(keep Side, kind string) error {
 	return nil
 }
 
-// ResolveConflicts resolves copies, which ListAllCopies has returned, and calls onFinished after each. The copies of one
-// file are resolved from the oldest to the newest, so with KeepCopy the newest has the name. A failure skips the rest
-// of that file's copies.
-func (c *Client) ResolveConflicts(ctx context.Context, copies []Conflict, keep Side, onFinished func()) *BulkResolution {
+// ResolveConflicts resolves copies, which ListAllCopies has returned, and calls onFinished after each. The copies of
+// one file are resolved from the oldest to the newest, so with KeepCopy the newest has the name. A failure skips the
+// rest of that file's copies.
+func (c *Client) ResolveConflicts(
+	ctx context.Context, copies []Conflict, keep Side, onFinished func(),
+) *BulkResolution {
 	copiesByOriginal := map[string][]Conflict{}
 	for _, conflict := range slices.Backward(copies) {
 		copiesByOriginal[conflict.OriginalPath] = append(copiesByOriginal[conflict.OriginalPath], conflict)
 	}
 	var mutex sync.Mutex
 	result := &BulkResolution{CauseByPath: map[string]string{}}
-	_ = runConcurrently(ctx, slices.Collect(maps.Values(copiesByOriginal)), func(ctx context.Context, group *[]Conflict) error {
+	groups := slices.Collect(maps.Values(copiesByOriginal))
+	_ = runConcurrently(ctx, groups, func(ctx context.Context, group *[]Conflict) error {
 		var err error
 		for _, conflict := range *group {
 			if err == nil {

@@ -61,7 +61,8 @@ func (s *Server) serveUserReport(
 		return encodeReport(history, &history.Versions, &history.IsTruncated)
 	case request.Kind == protocol.ConflictsReport:
 		report := &OwnConflicts{}
-		report.Conflicts, err = s.listOwnConflicts(ctx, path.Join(strings.Join(keymap.EncodePrefix(prefix), "/"), name), uid)
+		root := path.Join(strings.Join(keymap.EncodePrefix(prefix), "/"), name)
+		report.Conflicts, err = s.listOwnConflicts(ctx, root, uid)
 		if err != nil {
 			return nil, err
 		}

@@ -25,7 +25,7 @@ func (s Site) openAuthority() (*pki.Authority, error) {
 	case s.AuthorityDirectory == "":
 		return nil, errors.New("--site needs --authority")
 	case s.Number < 2 || s.Number > maxSiteNumber:
-		return nil, fmt.Errorf("--authority needs a --site from 2 to %d, above that of every earlier cluster, but it is %d",
+		return nil, fmt.Errorf("--authority needs a --site from 2 to %d, above that of each earlier cluster, not %d",
 			maxSiteNumber, s.Number)
 	}
 	authority, err := pki.LoadAuthority(s.AuthorityDirectory)

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -35,7 +37,10 @@ var RetainObject = statemachine.NewCommand[RetiredObjectQuery, wire.Empty](564, 
 
 // HashObject returns the value of Entry.MovedObject for object. A host must not be able to find a collision.
 func HashObject(object *model.ObjectRef) uint64 {
-	digest := sha256.Sum256(wire.Encode(object))
+	// The hash is stored, so it keeps the encoding of cluster version 4 when the record gains a field.
+	encoded := msgp.AppendString(msgp.AppendArrayHeader(nil, 4), object.Key)
+	encoded = msgp.AppendString(msgp.AppendString(encoded, string(object.Version)), object.ETag)
+	digest := sha256.Sum256(msgp.AppendUint64(encoded, object.Size))
 	return binary.BigEndian.Uint64(digest[:])
 }
 

@@ -30,17 +30,26 @@ func init() { Software = "` + NextRelease + `" }`,
 }, {
 	path: "platform/wire/wire.go", old: "func Append(", new: "func appendCurrent(",
 	addedFile: `package wire
-import "reflect"
+import (
+	"reflect"
+	"slices"
+)
 func Append(buffer []byte, message Message) []byte {
 	start := len(buffer)
 	buffer = appendCurrent(buffer, message)
-	isShortTuple := reflect.TypeOf(message).Elem().Kind() == reflect.Struct && len(buffer) > start &&
-		buffer[start] >= 0x90 && buffer[start] < 0x9f
-	if isShortTuple {
+	switch {
+	case reflect.TypeOf(message).Elem().Kind() != reflect.Struct:
+		return buffer
+	case buffer[start] >= 0x90 && buffer[start] < 0x9f:
 		buffer[start]++
-		buffer = append(buffer, 0xc0)
+	case buffer[start] == 0x9f:
+		buffer = slices.Replace(buffer, start, start+1, 0xdc, 0, 16)
+	case buffer[start] == 0xdc:
+		buffer[start+2]++
+	default:
+		return buffer
 	}
-	return buffer
+	return append(buffer, 0xc0)
 }`,
 }, {
 	path: "platform/wire/wire.go", old: "func Decode[", new: "func decodeCurrent[",
