@@ -272,6 +272,7 @@ func TestTakeoverThatIsKilledLosesNoSavedByte(t *testing.T) {
 				require.NoError(t, file.Close())
 				content += ", unsaved"
 			} else {
+				require.Error(t, file.Sync()) // A call that the end of the connection meets gets ECONNABORTED.
 				require.ErrorIs(t, file.Sync(), syscall.ENOTCONN)
 				mount.Env = nil
 				require.NoError(t, mount.Restart(t.Context()))
