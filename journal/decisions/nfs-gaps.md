@@ -102,7 +102,19 @@ Two hosts, a move every 0.5 to 2 s, on the same overloaded cores.
 | The same, without fsx | 195 moves | 265 | pass |
 | The same, with fsx | 34 moves, kills, pauses and stops | 186 | pass |
 
-The fsx error is open. No draft was refused, so I infer that the view was clean: an unlock by the same user, or an interrupted one, had published its edit, and the next takeover could not tell that revision from another
-writer's. A stored view of each such publication would tell, except after a crash between the two commands. It is not built.
+In the fsx error no draft was refused, so I infer that the view was clean: an unlock by the same user, or an interrupted one, had published its edit, and the next takeover could not tell that revision from another
+writer's. See the last section.
 
 `verify --nfs --gateways 3 --duration 40s`, seeds 8101 to 8105: 81,176 operations, 50 faults, no violation.
+
+## An edit that is published while its writer stays open
+
+The protocol-level client reproduced that inference on the first attempt: lock one file, edit another, unlock, move, and a READ gets `NFS4ERR_IO`. So did an interrupted unlock, and the close of one of two writers of a view.
+Each of those now stores the published revision as a stored view without extents, before its reply. A takeover compares the file with that revision instead of the handle's.
+
+| Option | Result |
+|---|---|
+| Store it with the samples, 2 s apart | No cost for a transaction, but it misses most moves of the stress test. Not built. |
+| Store an intent before the save | It cannot tell the view's revision from another writer's that made the save a conflict copy. Not built. |
+| **Store it after the save** | One more command for such a publication, unless it only appends. A failure between the two commands still gives `EIO`. |
+| Put the handle into the save | No interval, but a field in every save and a row on the file's shard that the lease must delete. Not built. |

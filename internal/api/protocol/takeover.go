@@ -64,6 +64,8 @@ type StoredView struct {
 	Handle   []byte
 	File     model.FileRef
 	Snapshot model.Snapshot
+	// IsPublication means that Snapshot has no extents, and names a revision that the writers of Handle have published.
+	IsPublication bool
 }
 
 // StoreViewsRequest changes the stored views of Epoch, unless a request with a greater Sequence has.

@@ -366,17 +366,9 @@ func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.StoredViews)))
 	for za0005 := range z.StoredViews {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBytes(o, z.StoredViews[za0005].Handle)
-		o, err = z.StoredViews[za0005].File.MarshalMsg(o)
+		o, err = z.StoredViews[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "StoredViews", za0005, "File")
-			return
-		}
-		o, err = z.StoredViews[za0005].Snapshot.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "StoredViews", za0005, "Snapshot")
+			err = msgp.WrapError(err, "StoredViews", za0005)
 			return
 		}
 	}
@@ -600,44 +592,10 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.StoredViews = make([]StoredView, zb0010)
 		}
 		for za0005 := range z.StoredViews {
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.StoredViews[za0005].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StoredViews", za0005)
 				return
-			}
-			for zb0011 > 0 {
-				z.StoredViews[za0005].Handle, bts, err = msgp.ReadBytesBytes(bts, z.StoredViews[za0005].Handle)
-				if err != nil {
-					err = msgp.WrapError(err, "StoredViews", za0005, "Handle")
-					return
-				}
-				if zb0011--; zb0011 == 0 {
-					break
-				}
-				bts, err = z.StoredViews[za0005].File.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "StoredViews", za0005, "File")
-					return
-				}
-				if zb0011--; zb0011 == 0 {
-					break
-				}
-				bts, err = z.StoredViews[za0005].Snapshot.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "StoredViews", za0005, "Snapshot")
-					return
-				}
-				if zb0011--; zb0011 == 0 {
-					break
-				}
-				for ; zb0011 > 0; zb0011-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -675,7 +633,7 @@ func (z *Inventory) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0005 := range z.StoredViews {
-		s += 1 + msgp.BytesPrefixSize + len(z.StoredViews[za0005].Handle) + z.StoredViews[za0005].File.Msgsize() + z.StoredViews[za0005].Snapshot.Msgsize()
+		s += z.StoredViews[za0005].Msgsize()
 	}
 	return
 }
@@ -767,17 +725,9 @@ func (z *StoreViewsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Added)))
 	for za0002 := range z.Added {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBytes(o, z.Added[za0002].Handle)
-		o, err = z.Added[za0002].File.MarshalMsg(o)
+		o, err = z.Added[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Added", za0002, "File")
-			return
-		}
-		o, err = z.Added[za0002].Snapshot.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Added", za0002, "Snapshot")
+			err = msgp.WrapError(err, "Added", za0002)
 			return
 		}
 	}
@@ -842,44 +792,10 @@ func (z *StoreViewsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Added = make([]StoredView, zb0003)
 		}
 		for za0002 := range z.Added {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Added[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Added", za0002)
 				return
-			}
-			for zb0004 > 0 {
-				z.Added[za0002].Handle, bts, err = msgp.ReadBytesBytes(bts, z.Added[za0002].Handle)
-				if err != nil {
-					err = msgp.WrapError(err, "Added", za0002, "Handle")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.Added[za0002].File.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Added", za0002, "File")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.Added[za0002].Snapshot.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Added", za0002, "Snapshot")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -905,7 +821,7 @@ func (z *StoreViewsRequest) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Added {
-		s += 1 + msgp.BytesPrefixSize + len(z.Added[za0002].Handle) + z.Added[za0002].File.Msgsize() + z.Added[za0002].Snapshot.Msgsize()
+		s += z.Added[za0002].Msgsize()
 	}
 	return
 }
@@ -913,8 +829,8 @@ func (z *StoreViewsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoredView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, z.Handle)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
@@ -926,6 +842,7 @@ func (z *StoredView) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Snapshot")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsPublication)
 	return
 }
 
@@ -962,6 +879,14 @@ func (z *StoredView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPublication, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPublication")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -976,6 +901,6 @@ func (z *StoredView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoredView) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Handle) + z.File.Msgsize() + z.Snapshot.Msgsize()
+	s = 1 + msgp.BytesPrefixSize + len(z.Handle) + z.File.Msgsize() + z.Snapshot.Msgsize() + msgp.BoolSize
 	return
 }

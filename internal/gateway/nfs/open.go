@@ -411,7 +411,7 @@ func (c *compound) lowerMode(open *openState, mode openMode) error {
 	if v.file == nil || !open.hasChanged && (!wasWriter || v.getMode().hasWrite()) {
 		return nil
 	}
-	err := c.publishView(v)
+	err := c.publishOpenView(v)
 	open.hasChanged = err != nil
 	return err
 }

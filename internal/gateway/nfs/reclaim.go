@@ -16,8 +16,8 @@ import (
 //
 //   - A view with a draft gets that draft.
 //   - A reader with a stored snapshot gets that: see stored_views.go.
-//   - Any other gets the newest revision. Unless that extends the one in its handle, the view is unverified:
-//     it fails each read and write until a lock, which makes the host drop its pages.
+//   - Any other gets the newest revision. Unless that extends the one in its handle, or its stored publication, the
+//     view is unverified: it fails each read and write until a lock, which makes the host drop its pages.
 //   - A view that cannot be continued is lost, and fails each use. Its committed writes are in a conflict copy.
 //   - A lock that the lease does not have is refused, and its user can change nothing until it closes that open.
 
@@ -98,10 +98,10 @@ func (c *openCall) continueView(t *takeover, v *view) error {
 	if err != nil {
 		return err
 	}
-	stat, base := opened.GetStat(), v.handle.revision
-	v.hasOnlyLockedEdits = min(stat.UnmergeableRevision, stat.AppendBase) <= base &&
-		!stat.HasImportedBytesAfter(base)
-	v.isUnverified.Store(!v.handle.isExtendedBy(&stat))
+	stat, reached := opened.GetStat(), t.addPublication(v.handle)
+	v.hasOnlyLockedEdits = min(stat.UnmergeableRevision, stat.AppendBase) <= reached.revision &&
+		!stat.HasImportedBytesAfter(reached.revision)
+	v.isUnverified.Store(!reached.isExtendedBy(&stat))
 	if v.isUnverified.Load() && !v.hasOnlyLockedEdits && c.mode != readWriteMode { // No lock is likely to follow.
 		opened.Close()
 		return errStale

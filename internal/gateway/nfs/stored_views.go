@@ -37,8 +37,13 @@ type viewStore struct {
 }
 
 type viewRecord struct {
-	revision  model.Revision
-	byteCount int
+	revision      model.Revision
+	byteCount     int
+	isPublication bool
+}
+
+func makeViewRecord(stored *protocol.StoredView) viewRecord {
+	return viewRecord{stored.Snapshot.Stat.Revision, stored.Msgsize(), stored.IsPublication}
 }
 
 func (s *viewStore) getRecords() map[fileHandle]viewRecord {
@@ -48,11 +53,19 @@ func (s *viewStore) getRecords() map[fileHandle]viewRecord {
 	return nil
 }
 
+// setLease requires mutex. The end of a lease deletes its records.
+func (s *viewStore) setLease(lease *remote.Lease) {
+	if lease != s.lease || lease.IsFenced() {
+		s.lease = lease
+		s.records.Store(nil)
+	}
+}
+
 // adoptRecords precedes the first request of the client.
 func (s *viewStore) adoptRecords(t *takeover) {
 	records := map[fileHandle]viewRecord{}
 	for handle, stored := range t.storedViews {
-		records[handle] = viewRecord{stored.Snapshot.Stat.Revision, stored.Msgsize()}
+		records[handle] = makeViewRecord(stored)
 	}
 	s.lease = t.lease
 	s.records.Store(&records)
@@ -88,10 +101,7 @@ func (c *client) updateStoredViews(added []*view) error {
 	s := &c.viewStore
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if lease := c.remote.GetLease(); lease != s.lease || lease.IsFenced() { // The end of a lease deletes its records.
-		s.lease = lease
-		s.records.Store(nil)
-	}
+	s.setLease(c.remote.GetLease())
 	request, kept, byteCount := &protocol.StoreViewsRequest{}, map[fileHandle]viewRecord{}, 0
 	for handle, record := range s.getRecords() {
 		if c.isRecordCurrent(handle, record) {
@@ -108,7 +118,7 @@ func (c *client) updateStoredViews(added []*view) error {
 		}
 		stored := protocol.StoredView{Handle: v.handle.appendFields(nil), File: v.file.GetFileRef()}
 		stored.Snapshot = v.file.GetSavedSnapshot()
-		record := viewRecord{stored.Snapshot.Stat.Revision, stored.Msgsize()}
+		record := makeViewRecord(&stored)
 		if record.byteCount <= maxStoredViewBytes {
 			request.Added, byteCount = append(request.Added, stored), byteCount+record.byteCount
 			kept[v.handle], possible[v.handle] = record, record
@@ -128,6 +138,9 @@ func (c *client) updateStoredViews(added []*view) error {
 
 func (c *client) isRecordCurrent(handle fileHandle, record viewRecord) bool {
 	v := c.findView(handle)
+	if record.isPublication {
+		return v != nil && v.getMode().hasWrite()
+	}
 	return v != nil && v.getContent() != nil && !v.getMode().hasWrite() && v.file.GetStat().Revision == record.revision
 }
 
@@ -176,7 +189,8 @@ func (c *openCall) restoreStoredView(t *takeover, v *view) bool {
 	stored := t.storedViews[v.handle]
 	// The reclaim of a lock would advance it, without the host dropping its pages.
 	isLocked := len(t.locks[v.handle.inode]) > 0
-	if stored == nil || isLocked || c.mode != readMode || c.checkAccess(stored.Snapshot.Stat.Attributes) != nil {
+	if stored == nil || stored.IsPublication || isLocked || c.mode != readMode ||
+		c.checkAccess(stored.Snapshot.Stat.Attributes) != nil {
 		return false
 	}
 	v.file = c.client.core.RestoreReader(c.user.getCaller(), stored.File, stored.Snapshot)

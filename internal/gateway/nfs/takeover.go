@@ -193,7 +193,7 @@ func (c *compound) publishRestoredViews(followsUnlock bool) (err error) {
 	for _, v := range c.client.listAllViews() {
 		file := c.client.lockFile(v.handle.inode)
 		if v.draft.sequence == restoredSequence && (!v.getMode().hasWrite() || followsUnlock && !v.draft.isRewrite) {
-			err = cmp.Or(c.publishView(v), err)
+			err = cmp.Or(c.publishOpenView(v), err)
 		}
 		c.client.unlockFile(file)
 	}

@@ -270,7 +270,7 @@ func (c *compound) publishGuardedViews(grantSequence uint64) (err error) {
 		_, isCommitted := owner.committedViews[v]
 		owner.mutex.Unlock()
 		if isCommitted && v.draft.sequence > grantSequence && v.draft.author == model.MakeUser(c.user.uid) {
-			err = cmp.Or(err, c.publishView(v))
+			err = cmp.Or(err, c.publishOpenView(v))
 		}
 		owner.unlockFile(file)
 	}

@@ -1,0 +1,56 @@
+package nfs
+
+import (
+	"maps"
+
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+)
+
+// A view can publish an edit while its writers stay open, as when they unlock another file. Its handle still has the
+// older revision, so a takeover would attribute the new one to another writer. The server therefore stores that revision
+// among the stored views. An outdated record is safe: the file then has a revision that does not extend it.
+
+// publishOpenView is publishView for a view that can have writers afterwards.
+func (c *compound) publishOpenView(v *view) error {
+	err := c.publishView(v)
+	if err == nil && v.getMode().hasWrite() {
+		_ = c.client.storePublication(v) // Without a record a takeover is still safe.
+	}
+	return err
+}
+
+// storePublication requires the mutex of the openFile.
+func (c *client) storePublication(v *view) error {
+	stored := protocol.StoredView{Handle: v.handle.appendFields(nil), IsPublication: true}
+	stat := &stored.Snapshot.Stat
+	*stat = v.file.GetSavedSnapshot().Stat
+	if stat.Inode != v.handle.inode || v.handle.isExtendedBy(stat) { // A conflict copy has another inode.
+		return nil
+	}
+	s := &c.viewStore
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.setLease(c.remote.GetLease())
+	records := maps.Collect(maps.All(s.getRecords()))
+	previous, hasRecord := records[v.handle]
+	isSufficient := previous.isPublication && stat.AppendBase <= previous.revision
+	if isSufficient || s.lease.IsFenced() || !hasRecord && len(records) >= protocol.MaxStoredViewCount {
+		return nil
+	}
+	if !hasRecord { // After an unknown outcome the record must still be removed with its view.
+		possible := maps.Clone(records)
+		possible[v.handle] = viewRecord{isPublication: true}
+		s.records.Store(&possible)
+	}
+	records[v.handle] = makeViewRecord(&stored)
+	return c.sendStoredViews(&protocol.StoreViewsRequest{Added: []protocol.StoredView{stored}}, records)
+}
+
+// addPublication returns handle with the last revision that its view is known to have reached.
+func (t *takeover) addPublication(handle fileHandle) fileHandle {
+	stored := t.storedViews[handle]
+	if stored != nil && stored.IsPublication {
+		handle.revision = stored.Snapshot.Stat.Revision
+	}
+	return handle
+}
