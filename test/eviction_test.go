@@ -70,6 +70,14 @@ func TestEvictionKeepsEveryAttribute(t *testing.T) {
 	f.hosts[0].runScript("chmod 755 claims/private") // An import would now give the file other permissions.
 	const describeTree = `find claims -printf '%p %i %y %m %U %G %n %s %T@ %C@ %l\n' | sort
 		python3 -c 'import os; print(os.getxattr("claims/c2/d2", "user.case"))'; cat claims/*/d* claims/*/renamed`
+	// The times of a directory follow its last change with a delay.
+	for _, directory := range []string{"claims", "claims/c0", "claims/c1", "claims/c2", "claims/private"} {
+		f.importObject(directory+"/last", "object")
+	}
+	f.waitUntil(func() error {
+		_, err := f.hosts[0].tryScript(`for path in claims claims/*/; do test ! "$path/last" -nt "$path"; done`)
+		return err
+	})
 	f.runTool("sync", "/")
 	expected := f.hosts[0].runScript(describeTree)
 

@@ -58,3 +58,24 @@ extended attributes, hard links, conflict copies, FIFOs and sockets, saves withi
 - In the end-to-end suite under a limit of 1 KiB, a proxy's maintenance page with status 200 counted as a corrupt page. A response now needs the requested version id, and an absence needs a listing.
 - `recover` keeps the records of saves within their race window, and dropped the evicted ones. They are now pinned.
 - A command that evicts rows of the index and others would fault on a page that it has just created, for ever. One batch has only one kind.
+
+## Measurement
+
+`bench eviction --state-limit 16MiB --stores 1`, one run on 3 busy cores. Hosts list, stat and read claims, while services write random names to one flat directory and add documents to earlier claims.
+
+| | |
+|---|---|
+| Files, and their rows | 343,296; 160 MiB |
+| Greatest resident size at each multiple of the limit, MiB | 13.7, 14.2, 14.3, 14.2, 14.2, 14.2, 14.3, 14.3, 14.3, 14.3 |
+| Median visit of a claim, ms | 116 the first time, while the state grows; 46 for the revisits afterwards |
+| Pages written | 36,357 PUTs in all, of which about three quarters were later replaced |
+| Changed inode numbers, permissions or times in 2,000 revisited claims | 0 |
+
+`BenchmarkResidentLookup`, on the same cores: a query costs 20 ns more below half of the limit, and 250 ns more once uses are recorded. It allocates once, as before. The claims workload was not measured alone.
+
+## Checks
+
+- The explorer runs each seed with and without evictions at random steps, among them late and repeated ones, and compares every row at the end.
+- A model test compares scans, writes and interrupted deliveries with a plain store.
+- `verify` with a limit of 1 KiB, sweeps of 15 ms and a page cache of 20 KB, before the write barrier: 5 runs, 58,997 operations, no violation.
+- With the barrier, one `verify --upgrade-binary` run under that limit: 19,865 operations, no violation.

@@ -28,3 +28,12 @@ Smaller directories keep their batch of HEADs, so the claims workload sends no n
 
 The host polls the import before it sends the rename, and each progress restarts its timeout. An answer "not yet" to the rename itself was rejected: an earlier attempt
 of the same request can still apply, so the host could not start again. The import records its longest key, which replaces the walk unless a key is near the limit.
+
+## Measurement
+
+`bench large-directory --kill-gateways --stores 1`, one run on 3 busy cores, in which each of the 3 gateways was killed once: the first of 1.25 million entries came after 74 ms and the last after 91 s.
+No read waited more than 1.0 s. The 1,250 pages took 1,279 listings of versions, and no HEAD.
+
+With `--rename --seed-objects 200000000` and a timeout of 10 s, the rename of 1.25 million unimported files succeeded at its first attempt, and the listing was right. The run then failed:
+a read in the moving tree timed out, while the move, `verify` and a build shared those cores.
+Alone, with the default timeout and `--kill-gateways`, that rename took 37 s, the listing of its 125,000 claims 50 s beside the move, and every check passed.
