@@ -36,7 +36,7 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 	isAuthorized := err == nil || status.Is(err, status.Unlisted)
 	needsCheck := isAuthorized && request.CheckBucket
 	if request.After == "" && err == nil && !needsCheck {
-		if reply.More {
+		if reply.More || len(reply.Compressed) > 0 { // More is part of the compressed bytes.
 			c.Syncer.NoteListing(request.Directory)
 		} else {
 			c.Syncer.NoteImportedListing(request.Directory)
