@@ -69,7 +69,7 @@ With `--round-trip 1ms --stores 1 --entries 300`, which SeaweedFS has no counter
 | `tar x`, `rm -r`, `chmod -R` | One call and one commit for each durable step: 2, 1 and 1 | 2.05, 1.1 and 1.1 commands, and at most 0.3 other calls that the program waits for. A commit's own time was not bounded. |
 
 The rows with 64 workers are bound by CPU here, and nothing was changed for them. **`ls -l` of 300 just-written files at 1 ms is slower than before.** It makes 8 to 10 single lookups,
-probably because a first page that has expired and changed counts as useless. The cold large read overlaps the export on the same cores; the old version had 405 and 222 in two single runs, the second beside 160.
+probably because a first page that has expired and changed counts as useless. The cold large read overlaps the export on the same cores; in four alternating pairs it had 160, 142, 151 and 439, against 222, 192, 277 and 336 for the old version, which does not rule out a regression.
 
 ## Other features, with the `s3` profile
 
