@@ -29,3 +29,8 @@ mechanism and not a future release's discipline. `verify --binary PREVIOUS --upg
 I had assumed that no command depends on the bytes of an encoding. An independent tester ran the upgrade with a state limit of 1 KiB, and replicas diverged: an eviction
 compared a digest of raw rows ([eviction](eviction.md)). A search for others found the stored hash of a moved object, which now has a fixed encoding.
 The first test build also left the records with over 14 fields unchanged, which include the two main ones.
+
+## Checks
+
+With both fixes, one run of `verify --upgrade-binary` with `gateway-kill`, `gateway-power-loss`, `host-takeover` and `host-takeover-kill`, three gateways and a state limit of 1 KiB
+had 17,254 operations, 17 faults and upgrade steps, no failed operation and no violation. No longer campaign was run.
