@@ -7,3 +7,4 @@
   Only the worker's page table differs, and its exit detaches that before the write-back. An earlier sample of `/proc/PID/smaps` misses the stores that follow it.
 - **Workaround:** call `msync` before the signal.
 - **Test:** `TestKnownBugKillOfAnIdleForkMakesItsParentsStoresAConflictCopy`.
+  Its fork inherits the descriptor. Without one, the bug does not show if the page was written back within 100 ms before the kill, as by a parallel test's `syncfs`.

@@ -10,10 +10,11 @@ import (
 const mapDocument = `
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
-def map_document():
+def map_document(keeps_descriptor=False):
     descriptor = os.open("doc", os.O_RDWR)
     address = libc.mmap(None, 8192, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, 0)
-    os.close(descriptor)
+    if not keeps_descriptor:
+        os.close(descriptor)
     return address
 def store_half(address, before_kill=lambda: None):
     ctypes.memset(address, ord("B"), 4096)

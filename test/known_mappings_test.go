@@ -30,8 +30,12 @@ def terminate_fork(child, before_kill):
     os.waitpid(process_id, 0)
     libc.msync(ctypes.c_size_t(address), ctypes.c_size_t(8192), MS_SYNC)
 
-MS_SYNC, address = 4, map_document()
-ctypes.string_at(address, 8192)
+def map_and_cache(keeps_descriptor):
+    address = map_document(keeps_descriptor)
+    ctypes.string_at(address, 8192)
+    return address
+
+MS_SYNC = 4
 `
 
 // findForkViolation runs storeInFork and then calls, and compares the first bytes of the file with expected.
@@ -41,14 +45,23 @@ func (f *fixture) findForkViolation(expected, calls string) error {
 	return compareContent(expected, []byte(f.hosts[1].runScript("head -c 2 doc")))
 }
 
+// The bug needs the mount to see the kill. The fork inherits the descriptor, as with Python's mmap, so its exit sends a
+// FLUSH. Without one it sends nothing if another test's syncfs, or the mount's scan, has just written the page back.
 func TestKnownBugKillOfAnIdleForkMakesItsParentsStoresAConflictCopy(t *testing.T) {
-	devclustertest.ExpectViolation(t, "idle-fork", useSharedCluster(t).findForkViolation("BB", `
+	t.Parallel()
+	for name, beforeKill := range map[string]string{"dirty page": "lambda: None", "after a write-back": "write_back"} {
+		t.Run(name, func(t *testing.T) {
+			devclustertest.ExpectViolation(t, "idle-fork", useSharedCluster(t).findForkViolation("BB", `
+address = map_and_cache(keeps_descriptor=True)
 ctypes.memset(address, ord("B"), 2)
-terminate_fork(lambda: None, lambda: None)`))
+terminate_fork(lambda: None, `+beforeKill+`)`))
+		})
+	}
 }
 
 func TestKnownBugForkThatIsKilledRightAfterAWriteBackPublishesItsStores(t *testing.T) {
 	devclustertest.LogViolation(t, "mount/15", useSharedCluster(t).findForkViolation("AA", `
+address = map_and_cache(keeps_descriptor=False)
 terminate_fork(lambda: ctypes.memset(address, ord("B"), 1), lambda: (libc.syncfs(os.open(".", os.O_RDONLY)), time.sleep(0.03)))`))
 }
 
