@@ -266,7 +266,8 @@ func (c *Client) spreadShard(home statemachine.ShardID, stripe uint64) statemach
 	return statemachine.ShardID(1 + (uint64(home)-1+stripe)%uint64(c.router.ShardCount()))
 }
 
-// IsOutcomeUnknown reports whether a mutation that failed with err may have been applied.
+// IsOutcomeUnknown reports whether a mutation that failed with err may have been applied. That includes an error
+// without a code, so each definite refusal needs one.
 func IsOutcomeUnknown(err error) bool {
 	code := status.GetCode(err)
 	return code == status.Unavailable || code == status.Internal

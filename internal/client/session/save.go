@@ -195,14 +195,14 @@ func (h *openHandle) dropPendingSave() {
 // save succeeds for a handle that has been closed meanwhile. Its own close has saved it, or has reported the loss.
 func (h *openHandle) save(ctx context.Context, options *saveOptions) error {
 	err := h.beginTurn(ctx)
-	if errors.Is(err, errClosed) {
+	if err == nil {
+		err = h.saveInTurn(ctx, options)
+		h.turn.release()
+	}
+	if errors.Is(err, errClosed) { // Both calls release the mutex. An earlier failure of h takes precedence.
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	defer h.turn.release()
-	return h.saveInTurn(ctx, options)
+	return err
 }
 
 // saveInTurn requires the turn.
@@ -363,7 +363,7 @@ func (h *openHandle) sendSave(ctx context.Context, request *protocol.SaveRequest
 	return err
 }
 
-var errLeaseReplaced = errors.New("the save was refused under a lease that has a successor")
+var errLeaseReplaced = status.Errorf(status.Rejected, "the save was refused under a lease that has a successor")
 
 // sendPendingSave requires the turn.
 func (h *openHandle) sendPendingSave(ctx context.Context) error {

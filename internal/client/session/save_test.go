@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -26,6 +27,7 @@ func TestSaves(t *testing.T) {
 		"losing edit fails and is kept":                    checkLosingEdit,
 		"sync stages the edit of another handle":           checkSyncOfSibling,
 		"sync succeeds while other handles close":          checkSyncBesideCloses,
+		"sync succeeds if a handle closes during its save": checkCloseDuringSiblingSave,
 		"writer follows the save of a descendant":          checkDescendantSave,
 		"never-saved file is visible on its host":          checkPreview,
 		"concurrent appends are whole":                     checkConcurrentAppends,
@@ -285,4 +287,31 @@ func checkSharedOpenAfterEdit(f *fixture) {
 		assert.Equal(f.t, step.expected, local.read(stranger, opened))
 		assert.Equal(f.t, step.isShared, opened.GetHandleID() == first.GetHandleID())
 	}
+}
+
+// Under strict consistency, the save of the sibling releases the mutex while it waits for the export.
+func checkCloseDuringSiblingSave(f *fixture) {
+	local := f.addHostWith(func(config *Config) { config.Strict = true })
+	forAppending := OpenOptions{Write: true, Append: true}
+	local.saveFile("log", "")
+	syncer, expected := local.open(parent, "log", forAppending), ""
+	f.waitUntil(func() (wasClosedDuringSave bool) {
+		sibling, result := local.open(stranger, "log", forAppending), make(chan error, 1)
+		defer sibling.Close()
+		local.write(stranger, sibling, uint64(len(expected)), "x")
+		expected += "x"
+		go func() { result <- syncer.Sync(parent) }()
+		for !wasClosedDuringSave && len(result) == 0 {
+			runtime.Gosched()
+			local.mutex.Lock()
+			wasClosedDuringSave = sibling.handle.turn.isTaken && sibling.handle.saving.needsExport
+			if wasClosedDuringSave {
+				sibling.close()
+			}
+			local.mutex.Unlock()
+		}
+		require.NoError(f.t, <-result)
+		return wasClosedDuringSave
+	})
+	assert.Equal(f.t, expected, f.addHost().readFile("log"))
 }

@@ -1,7 +1,6 @@
 package fuseserver
 
 import (
-	"errors"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -10,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // The kernel caches the entry of a directory for the rest of its lease, so a host that is idle, paused or cut off needs
@@ -26,7 +26,8 @@ const (
 )
 
 // errOutdatedEntry makes the kernel repeat a call without cached entries.
-var errOutdatedEntry = errors.New("the kernel can have used the entry of a directory that has left it")
+var errOutdatedEntry = status.Errorf(status.Rejected,
+	"the kernel can have used the entry of a directory that has left it")
 
 // cachedEntry describes the kernel's entry of a directory. Its times are on clock.Now.
 type cachedEntry struct {

@@ -17,7 +17,7 @@ import (
 const maxStoredBytes = 128 << 10
 
 // errNeedsOtherNode refuses an open whose handle its node cannot show.
-var errNeedsOtherNode = errors.New("the kernel's inode has another revision")
+var errNeedsOtherNode = status.Errorf(status.Rejected, "the kernel's inode has another revision")
 
 func (s *server) newOpenOptions(opened *description) session.OpenOptions {
 	flags := opened.flags

@@ -1,7 +1,6 @@
 package fuseserver
 
 import (
-	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -18,8 +17,8 @@ import (
 // the revision that the call reaches. Unless the node has only ever had that revision's, the mount checks again.
 
 var (
-	errAccessDenied = errors.New("the permissions of the opened revision deny the access")
-	errNotOwner     = errors.New("the caller does not own the file")
+	errAccessDenied = status.Errorf(status.Rejected, "the permissions of the opened revision deny the access")
+	errNotOwner     = status.Errorf(status.Rejected, "the caller does not own the file")
 )
 
 type permissions struct{ mode, uid, gid uint32 }

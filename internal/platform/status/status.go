@@ -39,6 +39,7 @@ const (
 	CrossDevice           // EXDEV
 	TooManyLinks          // EMLINK
 	NeedsExport           // the file must be exported first, and nothing was applied
+	Rejected              // a front end's own check has failed the call, which did not time out; never sent
 )
 
 // Error is an error with a Code.
