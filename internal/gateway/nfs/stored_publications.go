@@ -7,7 +7,7 @@ import (
 )
 
 // A view can publish an edit while its writers stay open, as when they unlock another file. Its handle still has the
-// older revision, so a takeover would attribute the new one to another writer. The server therefore stores that revision
+// older revision, so a takeover would attribute the new one to another writer. The server therefore stores it
 // among the stored views. An outdated record is safe: the file then has a revision that does not extend it.
 
 // publishOpenView is publishView for a view that can have writers afterwards.

@@ -499,7 +499,9 @@ func (s *scheduler) scheduleRetry(t *task, hints engine.Hints, isExport bool, er
 	time.AfterFunc(delay, func() { s.retryTask(t) })
 }
 
-func (f *failure) isStuck(now time.Duration) bool { return f != nil && now-f.startTime > stuckDuration }
+func (f *failure) isStuck(now time.Duration) bool {
+	return f != nil && now-f.startTime > stuckDuration && !engine.IsWaitForKeys(f.err)
+}
 
 func (s *scheduler) retryTask(t *task) {
 	s.mutex.Lock()

@@ -111,8 +111,9 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 		return isApplied, err
 	}
 	sources := workqueue.NewBatcher(sourceBatchDelay, transitionBatchLength, func(keys []string) ([]*namespace.ExportSource, error) {
-		return t.engine.ReadSources(ctx, keys)
+		return t.engine.ReadMovedSources(ctx, keys)
 	})
+	t.engine.MarkerTimeout = markerTimeout
 	t.engine.ReadMovedSource = func(_ context.Context, key string) (*namespace.ExportSource, error) {
 		return sources.Add(key).Wait(context.Background())
 	}

@@ -72,8 +72,10 @@ type Engine struct {
 	// ApplyTransition runs keytable.Apply through Caller, possibly in a batch. An Outcome holds in any
 	// term, so it may go to a later leader, which then need not wait for bucket.WriteLifetime.
 	ApplyTransition func(context.Context, keytable.Transition) (bool, error)
-	// ReadMovedSource runs ReadSources for one key, possibly in a batch.
+	// ReadMovedSource runs ReadMovedSources for one key, possibly in a batch.
 	ReadMovedSource func(ctx context.Context, key string) (*namespace.ExportSource, error)
+	// MarkerTimeout is how long the copy of a move holds its worker for a private marker, before it fails.
+	MarkerTimeout time.Duration
 	// AdmitWrite, if not nil, precedes the intent of each write. size is 0 for a delete. ExportKey
 	// returns its error, and the key stays marked.
 	AdmitWrite func(key string, size uint64) error
@@ -115,6 +117,8 @@ type Key struct {
 	refusedNonce uint64
 	// auditDeadline, if not 0, is when audits stop waiting for metadata that the store withholds.
 	auditDeadline time.Duration
+	// leavingKey is the last key for which the delete of this marker has waited. It spares a retry its requests.
+	leavingKey string
 }
 
 // ErrWritePending means that the key waits for the outcome of a write, so nothing else may happen to it.

@@ -66,9 +66,8 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		}
 		var source *namespace.ExportSource
 		if state.Record.Mark.Class == keytable.ClassMove {
-			source, err = e.ReadMovedSource(ctx, key.Name)
-		}
-		if source == nil && err == nil {
+			source, err = e.readSourceOfMove(ctx, state)
+		} else {
 			source, err = e.readSource(ctx, key.Name, state.Record.Mark.Directory)
 		}
 		if err != nil {
@@ -90,6 +89,10 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		}
 		if state.Record.HasRecentWrite && e.Clock.Now() < key.SettleTime {
 			return ErrWritePending
+		}
+		err = e.checkMarkerDelete(ctx, state, source)
+		if err != nil {
+			return err
 		}
 		if e.AdmitWrite != nil {
 			if err := e.AdmitWrite(key.Name, source.Snapshot.Stat.Size); err != nil {

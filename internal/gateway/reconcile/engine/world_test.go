@@ -253,7 +253,7 @@ func (w *world) newEngine(c caller) *engine.Engine {
 		e.UsedNames = &modelUsedNames{world: w, versionNumbers: map[string]int{}}
 	}
 	e.ReadMovedSource = func(ctx context.Context, key string) (*namespace.ExportSource, error) {
-		sources, err := e.ReadSources(ctx, []string{key})
+		sources, err := e.ReadMovedSources(ctx, []string{key})
 		return append(sources, nil)[0], err
 	}
 	return e
