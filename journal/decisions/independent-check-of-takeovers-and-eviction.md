@@ -43,7 +43,7 @@ The commits were `82b3ff3e`, `975b3a89`, `b91bacea`, `2e9e6f7a`, `9748f85e`, `04
 | 3 | A lost event of a file that a host kept reading healed after 106 s, in a partly listed directory of 100,000 entries with 0.3 s per listing | The check of the listing replaced that of the file, and first imported the rest | `bafae07e` still gave 105 s. With `2519904a` it is 44 s |
 | 4 | One `fsync` of an open descriptor returned `EINVAL` | By reading: another handle of the file was closed during its save | Changed in `c2332f1f`. Two attempts did not reproduce it, so that is unconfirmed here |
 | 5 | The text of `status` always said `State: unknown` | It counted the system shard | Fixed in `975b3a89` |
-| 6 | `verify build-next` added no field to records of 15 or more, such as `Entry` | It knew only the short header | Reported. The retest of find 1 used a build that extends those too |
+| 6 | `verify build-next` added no field to records of 15 or more, such as `Entry` | It knew only the short header | Changed in `c8f7c0d7`. The retest of find 1 used the tester's own such build |
 
 Open, and without a loss of saved bytes:
 
