@@ -118,3 +118,8 @@ Each of those now stores the published revision as a stored view without extents
 | Store an intent before the save | It cannot tell the view's revision from another writer's that made the save a conflict copy. Not built. |
 | **Store it after the save** | One more command for such a publication, unless it only appends. A failure between the two commands still gives `EIO`. |
 | Put the handle into the save | No interval, but a field in every save and a row on the file's shard that the lease must delete. Not built. |
+
+## An open under PUTs on a starved guest
+
+`TestConcurrentReadersNeitherMixNorRegressUnderPuts` failed once at a load average above 200: `open` returned `ESTALE`. The probable cause is that the guest stalled for longer than
+`redirectDuration` between its retries, so that a LOOKUP brought a used handle back. It is not traced or fixed.
