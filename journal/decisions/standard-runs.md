@@ -2,6 +2,37 @@
 
 [docs/performance.md](../../docs/performance.md) has the current figures. These are the others, on 32 cores with 400 mounts.
 
+## With pinned and isolated hosts
+
+Runs of 60 s. *Wait* is how long the guest's CPUs waited for their host. Rows of the same load alternated, and those of 0.4x with `af914e5`, which ran through `--product-binary`.
+
+| Commit, load, profile | Wait, s | Within the limits | Save, `stat`, cached read p99 in ms | Gateways, mounts, store, generator in µs |
+|---|---|---|---|---|
+| `af5d7f09`, 0.3x | 51 | yes | 13.1, 6.4, 7.4 | 305, 236, 161, 118 |
+| | 4 | yes | 9.9, 4.4, 5.2 | 278, 216, 142, 107 |
+| | 8 | yes | 10.0, 4.4, 5.2 | 286, 223, 146, 109 |
+| `af5d7f09`, 0.3x, `s3` | 15 | yes | 11.0, 5.5, 6.8 | 305, 244, 160, 120 |
+| | 3 | yes | 10.9, 4.9, 6.2 | 293, 240, 150, 117 |
+| | 2 | yes | 10.1, 4.6, 5.9 | 285, 228, 144, 112 |
+| `bafae07e`, 0.35x | 165 | no | 144, 28.3, 29.8 | 292, 243, 154, 124 |
+| | 19 | no | 58.9, 6.0, 7.3 | 277, 225, 144, 113 |
+| | 85 | no | 47.6, 8.0, 9.4 | 282, 226, 147, 114 |
+| `bafae07e`, 0.35x, `s3` | 2 | yes | 19.2, 5.1, 6.4 | 257, 201, 134, 104 |
+| | 12 | no | 85.5, 5.9, 8.0 | 266, 217, 139, 110 |
+| | 18 | yes | 12.5, 5.9, 7.9 | 275, 225, 143, 112 |
+| `9da048b2`, 0.4x | 8 | no | 232, 11.1, 14.0 | 264, 233, 140, 116 |
+| | 12 | no | 127, 8.1, 9.7 | 267, 224, 138, 112 |
+| | 24 | no | 1,311, 9.1, 11.1 | 270, 227, 139, 114 |
+| `af914e5`, 0.2x | 54 | no; 2,808 failed operations | 24,510, 28,836, 25,035 | 610, 991, 270, 158 |
+| | 4 | no | 2,834, 11,862, 1,376 | 564, 776, 230, 139 |
+| | 6 | no | 3,916, 26,345, 6,324 | 574, 802, 233, 144 |
+
+- The highest load has not risen since `e4fef75`. At 0.3x a call takes 764 µs instead of 926, and most of that gain is the placement, not the product.
+- In each miss of the new code the slow saves come in bursts of 2 to 15 s, which fits [the disk's stalls](early-collections.md).
+- The placement harms `af914e5`: its mounts and the generator need 10.5 of the hosts' 16 cores, and unpinned its `stat` p99 was 420 ms. So these rows compare CPU, not latency.
+  Its 264 to 292 violations were not classified; the first of each run was an unread save that an unlink had left without a retained copy.
+- Two sets of shorter runs at 0.45x to 0.6x collapsed: see [pinned-hosts.md](pinned-hosts.md) for the generator's part in that.
+
 ## Above 0.3x
 
 Runs of 60 s of `e4fef75` on a development machine, without an alternating baseline. None had a violation or a failed operation.
