@@ -48,7 +48,7 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 	web.AddFlags(flags, &c.Web)
 	nfs.AddFlags(flags, &c.NFS)
 	// The audit log makes every change traceable. It is off by default because it grows with each one;
-	// turn it on once its disk and rotation are sized. See journal/operator-tools.md.
+	// turn it on once its disk and rotation are sized. See journal/decisions/operator-tools.md.
 	flags.StringVar(&c.AuditLog, "audit-log", "", "`file` that receives a JSON line for each save, rename, delete, conflict, fenced write and broken lock")
 	config.BytesVar(flags, &c.ContentCacheBytes, "content-cache-size", 256<<20, "memory for cached object content")
 	config.BytesVar(flags, &c.DiskCacheBytes, "disk-cache-size", 8<<30, "space on the disk of --data-dir for cached object content; it shrinks when free space is low, and 0 disables it")

@@ -1,7 +1,7 @@
 # A leader whose clock omitted a pause answered stale reads
 
 - **Case:** K21. A hypervisor freezes a leader and hides that time from its boot clock. After the freeze its lease seems valid for up to 0.54 s, although a successor has committed changes.
-- **Earlier attempt:** a quorum round for each read took 92 to 95 µs instead of 0.33 to 0.35 µs on loopback ([history](../open-cluster-limits.md)).
+- **Earlier attempt:** a quorum round for each read took 92 to 95 µs instead of 0.33 to 0.35 µs on loopback ([history](open-cluster-limits.md)).
 - **Fix:** a stale answer needs a request that was sent at least 60 ms after the lease really ended, and that arrives while the leader's clock says it has not.
   So the caller's clock has gained 60 ms on the leader's, whatever the delay of that request. A connection sends its clock with a request, at most every 20 ms.
   If it has gained 30 ms, or has sent none before, the gateway reads no further from it until a quorum has echoed a new frame or the leases have run out.

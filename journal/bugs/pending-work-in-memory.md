@@ -34,5 +34,5 @@ between two shards until a release. No message is known to panic, so the test re
 
 ## K2
 
-[The proof](../deleted-base.md) stands for a larger base, a store that withholds it, and a crash before the export: the unchanged bytes are only in a version that its owner may destroy.
+[The proof](deleted-base.md) stands for a larger base, a store that withholds it, and a crash before the export: the unchanged bytes are only in a version that its owner may destroy.
 `TestKnownBugEditLosesTheBytesOfADeletedBase` shows that remainder. A policy that denies `s3:DeleteObjectVersion` to object clients removes the trigger.

@@ -2,7 +2,7 @@
 
 **Problem.** A container masks a file of its volume with a bind mount. A second open on the host got a new node, the kernel dropped the name's entry, and that detached the mask in every namespace.
 
-An [earlier entry](../kernel-limits-of-names-and-locks.md) called this impossible, because no request reports a mount. But a mount's target must be looked up, and the mount reads the system call of each lookup anyway.
+An [earlier entry](../decisions/kernel-limits-of-names-and-locks.md) called this impossible, because no request reports a mount. But a mount's target must be looked up, and the mount reads the system call of each lookup anyway.
 
 | Option | Result |
 |---|---|

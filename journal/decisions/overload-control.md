@@ -2,7 +2,7 @@
 
 ## Problem
 
-[The first gate](../overload.md) missed inline lookups, opened only above 64 calls in progress, ignored background work, and was FIFO. With three gateways on one core, which carry about
+[The first gate](overload.md) missed inline lookups, opened only above 64 calls in progress, ignored background work, and was FIFO. With three gateways on one core, which carry about
 4,200 file operations/s and their PUTs, 2.9 times that gave 1,117/s, and under 100/s within 8 s. There were 35 elections, and no recovery in the 12 s that followed.
 
 Everything that collapses has one cause: goroutines wait hundreds of milliseconds for a processor. Leader leases lapse, directory leases arrive expired, and events time out and return.

@@ -1,7 +1,7 @@
 # Permissions that no object states are stored in records, ahead of their use
 
 **Problem.** An object write without attributes keeps or inherits permissions that only the cluster has. Cluster
-version 3 stored them by copying the object onto itself, 10 s to 6 h later ([history](../unstored-permissions.md)).
+version 3 stored them by copying the object onto itself, 10 s to 6 h later ([history](../bugs/unstored-permissions.md)).
 
 | Case | On af914e5 | Test that failed there |
 |---|---|---|

@@ -22,6 +22,6 @@ A first read took 2.8 to 3.3 ms at the median in all nine.
 
 ## Not built
 
-- **Preallocated segments.** [An earlier prototype](../chunks.md) saved 1.2 ms for each chunk. Creating, renaming and syncing the directory of a chunk were about 4% of the
+- **Preallocated segments.** [An earlier prototype](chunks.md) saved 1.2 ms for each chunk. Creating, renaming and syncing the directory of a chunk were about 4% of the
   gateways' profile, and its write and sync 12%. Segments need an index, recovery of a torn tail and a new format, and write as many bytes, which is the limit at this load.
 - **One command.** The save could create the chunk's record itself. Its commit must still follow the bytes, so that would save CPU (an estimated 0.1 of 19 ms) and no time.

@@ -11,7 +11,7 @@ No changed assertion accepts the loss of a saved write. Five checks cover less t
 
 | Check | Change | Verdict |
 |---|---|---|
-| `TestDescendantsOfExpiredLockHolderChangeNothing` | The unrelated writer always has its own session | The change is correct: a process that cannot be ruled out as a descendant must be fenced. But `daemon` passes only if init adopts the orphan. Under a subreaper, that orphan is not fenced and can overwrite the next holder's save (P5; [inherited-lock-of-a-daemon.md](bugs/inherited-lock-of-a-daemon.md)). The subreaper case of `TestExpiredHoldersThatProcHidesAreFenced` has no `setsid`. Add that case as a known bug |
+| `TestDescendantsOfExpiredLockHolderChangeNothing` | The unrelated writer always has its own session | The change is correct: a process that cannot be ruled out as a descendant must be fenced. But `daemon` passes only if init adopts the orphan. Under a subreaper, that orphan is not fenced and can overwrite the next holder's save (P5; [inherited-lock-of-a-daemon.md](../bugs/inherited-lock-of-a-daemon.md)). The subreaper case of `TestExpiredHoldersThatProcHidesAreFenced` has no `setsid`. Add that case as a known bug |
 | `TestSharedOpens` | Omits the scenario `bind-mount`; the commit gives no reason | Only its step `rewritten` expects isolation between one host's opens. The others still apply with `--shared-opens`: an open without a lookup gets the newest revision, and older descriptors keep theirs (P2, P4). Skip only that step |
 | `TestEventBridgeKeyWithPlusCreatesOneName`, `TestMinIOEventOfATaggedOldVersionRestoresNoFile` | `--eager-import-rate=0` replaces `--trust-events` | Both write their objects right after a restart, and events from a term's first 2 s are checked against the bucket. That check hides a wrongly parsed event, so both can pass with their bugs. `event_test.go` still covers the MinIO actions. Wait for imports from events first, as `startClusterWithoutEagerImports` does |
 | `TestFailingKeyIsListedAndReported` | Uses a first listing instead of events, and ends with `cat` instead of `waitForTree` | Valid for a first listing, but no longer compares the bucket. It no longer covers a key that was imported from its event and whose HEAD then fails, which is now possible under default settings. Add that variant |

@@ -70,7 +70,7 @@ Small bodies already bypassed the Raft log and Pebble, in packs of about 2 MB. A
 
 At 210 chunk writes a second, segments would save 0.04 cores at 1x. They would need their own index, recovery of torn records and reclamation.
 They would also avoid one artefact: on ext4 without a journal, a run whose block group has many recently deleted inodes spent 9% of its
-CPU on creating files (see [store-cpu.md](../store-cpu.md)).
+CPU on creating files (see [store-cpu.md](store-cpu.md)).
 
 An index in memory would save up to 0.8 cores, but its size would follow the number of versions: 65 million an hour at 1x.
 

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// minDirectBytes is the size from which direct I/O saves CPU; see journal/chunks.md.
+	// minDirectBytes is the size from which direct I/O saves CPU; see journal/decisions/chunks.md.
 	minDirectBytes  = 128 << 10
 	directAlignment = 4096
 	// A node has at most transferCount writes of transferBytes in the disk's queue, because each sync

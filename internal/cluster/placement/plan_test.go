@@ -116,7 +116,7 @@ func TestMinorityOfZonesHoldsNoQuorum(t *testing.T) {
 			}
 		}
 		planUntilStable(t, topology)
-		if slices.Equal(slices.Sorted(slices.Values(zoneSizes)), []int{1, 1, 6}) { // See journal/zone-minority.md.
+		if slices.Equal(slices.Sorted(slices.Values(zoneSizes)), []int{1, 1, 6}) { // See journal/decisions/zone-minority.md.
 			require.Equal(t, []string{fmt.Sprint(slices.Index(zoneSizes, 6))}, topology.FindCriticalZones())
 		} else {
 			require.Empty(t, topology.FindCriticalZones())

@@ -13,7 +13,7 @@ import (
 )
 
 // An entry is committed once a majority of the voters has stored it in the entry's own term. A client
-// that asks each replica learns that as soon as the leader does. See journal/lock-handover.md.
+// that asks each replica learns that as soon as the leader does. See journal/decisions/lock-handover.md.
 
 const (
 	maxWatchCount = 64

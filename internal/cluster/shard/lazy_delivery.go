@@ -12,7 +12,7 @@ import (
 )
 
 // Nearly every pair of shards exchanges lazy messages, so a call and a command for each pair would grow
-// with the square of the shard count. See journal/sync-batching.md.
+// with the square of the shard count. See journal/decisions/sync-batching.md.
 const (
 	// lazyBatchDelay collects the deliveries of a node's shards, which flush at the same instant.
 	lazyBatchDelay  = time.Millisecond

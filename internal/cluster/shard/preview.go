@@ -15,7 +15,7 @@ import (
 
 // Commands are deterministic, so a leader can tell what an uncommitted one will return if it commits.
 // Its client may then learn of the commit before the leader does. So from that preview on, the queries
-// that the command affects wait for it. See journal/lock-handover.md.
+// that the command affects wait for it. See journal/decisions/lock-handover.md.
 
 // previewedCommand is a command whose client may already have acted on its result.
 type previewedCommand struct {

@@ -21,7 +21,7 @@ import (
 // A read lease lets a client answer from its copy of one statemachine.Scope for a few milliseconds.
 // It is never recalled. A command that changes the scope applies at once, but the leader withholds
 // everything that could reveal it until the lease has ended: the results of commands, the messages
-// to other shards, and the answers of queries. See journal/path-resolution.md.
+// to other shards, and the answers of queries. See journal/decisions/path-resolution.md.
 
 const (
 	// leaseCooldown is how long a scope gets no lease after one has delayed a command, or after a preview of its change.

@@ -11,7 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// An export that replaces the version of a renamed file leaves a pointer to it. See journal/missing-rename.md.
+// An export that replaces the version of a renamed file leaves a pointer to it. See journal/bugs/missing-rename.md.
 
 // listDisplacedVersions returns the key and version id in each pointer, by the shard of that key.
 func (r *recovery) listDisplacedVersions(ctx context.Context) (map[statemachine.ShardID][]model.ObjectRef, error) {

@@ -20,7 +20,7 @@ import (
 )
 
 // A recovery clears every entry, so it first stores the permissions whose loss would expose a file. This is
-// engine.PermissionCheck for suspended shards. See journal/recovery-of-permissions.md.
+// engine.PermissionCheck for suspended shards. See journal/bugs/recovery-of-permissions.md.
 
 const permissionPageLength = 256
 

@@ -12,7 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
-// This file restores a directory on a store that keeps no versions of markers. See journal/marker-records.md.
+// This file restores a directory on a store that keeps no versions of markers. See journal/decisions/marker-records.md.
 
 // findReplacedMarker returns the recorded marker that prefix had at moment, or nil.
 func (r *restorer) findReplacedMarker(ctx context.Context, prefix string, moment time.Time) (*bucket.Version, error) {

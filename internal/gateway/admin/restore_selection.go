@@ -13,7 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 )
 
-// This file selects the versions to restore. See journal/restore-selection.md.
+// This file selects the versions to restore. See journal/decisions/restore-selection.md.
 
 // minExpiryAge is the time for which a lifecycle rule keeps a noncurrent version at least.
 const minExpiryAge = 24 * time.Hour

@@ -13,7 +13,7 @@ import (
 const concurrentPutBytes = 1 << 20
 
 // checkAtomicConditions returns status.Unsupported if two concurrent PUTs both replace one version, as in older
-// releases of SeaweedFS. See journal/early-conditions-on-seaweedfs.md.
+// releases of SeaweedFS. See journal/bugs/early-conditions-on-seaweedfs.md.
 func (p *prober) checkAtomicConditions(ctx context.Context) error {
 	haveBothPassed, err := retryTest(ctx, func() (bool, error) {
 		current, err := p.replaceObject(ctx, nil)

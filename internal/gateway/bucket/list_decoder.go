@@ -15,7 +15,7 @@ import (
 const maxElementDepth = 16
 
 // xmlScanner reads the subset of XML that listings use: elements with either text or children.
-// encoding/xml would limit the import of a large bucket; see journal/bucket-client.md.
+// encoding/xml would limit the import of a large bucket; see journal/decisions/bucket-client.md.
 type xmlScanner struct {
 	remaining string
 	depth     int

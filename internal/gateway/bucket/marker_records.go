@@ -17,7 +17,7 @@ import (
 )
 
 // MinIO and SeaweedFS keep no versions of a directory marker, and SeaweedFS drops its metadata. Ordinary objects
-// have them instead. See journal/marker-records.md.
+// have them instead. See journal/decisions/marker-records.md.
 
 const (
 	// A record below currentMarkerPrefix has the user metadata of the last marker that a gateway wrote.

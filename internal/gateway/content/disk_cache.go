@@ -47,7 +47,7 @@ var (
 )
 
 // DiskCache holds the ranges that the memory cache evicted. Its index is in memory, and every
-// failure is a miss. It is safe for concurrent use. See journal/disk-cache.md.
+// failure is a miss. It is safe for concurrent use. See journal/decisions/disk-cache.md.
 type DiskCache struct {
 	fs       vfs.FS
 	maxBytes uint64

@@ -13,7 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
-// See journal/host-fairness.md.
+// See journal/decisions/host-fairness.md.
 const (
 	// A host with at most maxUnpacedCount mutations in progress is never delayed.
 	maxUnpacedCount = 8

@@ -10,7 +10,7 @@ import (
 )
 
 // No recall precedes the removal of an implicit directory. It follows instead, and until it ends no host
-// learns that the name is gone. See journal/pruned-directory-cached.md.
+// learns that the name is gone. See journal/bugs/pruned-directory-cached.md.
 
 // pruneRecalls has the unfinished recalls of pruned directories. It is safe for concurrent use.
 type pruneRecalls struct {

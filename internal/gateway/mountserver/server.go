@@ -24,7 +24,7 @@ import (
 
 const (
 	allowedRoles = pki.RoleHost | pki.RoleNode | pki.RoleAdmin
-	// These calls have small requests and large responses; see journal/host-fairness.md.
+	// These calls have small requests and large responses; see journal/decisions/host-fairness.md.
 	maxListingsPerHost = 16
 	maxReadsPerHost    = 64
 )

@@ -15,7 +15,7 @@ import (
 )
 
 // The checks of a host with root squashing that concern reads, or directories, whose entries are on other shards.
-// See journal/root-squash-on-the-gateway.md.
+// See journal/decisions/root-squash-on-the-gateway.md.
 
 // authorizeDirectory refuses a squashed origin if only root has access to directory, or can search one of its ancestors.
 // It returns the attributes that it has checked, and leaves the error for a removed directory to the request itself.

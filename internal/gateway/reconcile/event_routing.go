@@ -14,7 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
-// The time between the calls of a busy gateway to another grows with the number of gateways; see journal/sync-batching.md.
+// The time between the calls of a busy gateway to another grows with the number of gateways; see journal/decisions/sync-batching.md.
 const (
 	eventIntervalPerNode = 20 * time.Millisecond
 	maxEventInterval     = 200 * time.Millisecond

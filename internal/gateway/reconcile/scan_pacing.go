@@ -11,7 +11,7 @@ import (
 )
 
 // Each request of the scan is billed, and the checks of used names already heal what hosts can see.
-// So only a shard with a reason scans fast. See journal/bucket-cost.md.
+// So only a shard with a reason scans fast. See journal/decisions/bucket-cost.md.
 const (
 	// idleScanRate is the number of requests per second that a gateway's shards without a reason share.
 	idleScanRate = 4

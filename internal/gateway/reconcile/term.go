@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// transitionInterval is the time between the commands of a busy shard; see journal/sync-batching.md.
+	// transitionInterval is the time between the commands of a busy shard; see journal/decisions/sync-batching.md.
 	transitionInterval    = 100 * time.Millisecond
 	transitionBatchDelay  = 2 * time.Millisecond
 	transitionBatchLength = 256

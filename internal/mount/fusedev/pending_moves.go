@@ -11,7 +11,7 @@ import (
 )
 
 // The kernel does not say whether it has moved the entry of a directory. If it could not, it releases the caller's locks, and repeats the
-// system call once. So the caller's next request waits while the mount walks the new path. See journal/moved-open-directory.md.
+// system call once. So the caller's next request waits while the mount walks the new path. See journal/bugs/moved-open-directory.md.
 
 const pendingMoveLifetime = 10 * time.Second
 

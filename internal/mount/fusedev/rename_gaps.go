@@ -21,7 +21,7 @@ const (
 	renameGapPollPeriod = time.Millisecond
 )
 
-// renameGate delays the next LOOKUP or GETATTR of each thread that has renamed between directories since it was closed. See journal/moved-open-directory.md.
+// renameGate delays the next LOOKUP or GETATTR of each thread that has renamed between directories since it was closed. See journal/bugs/moved-open-directory.md.
 type renameGate struct {
 	mutex             sync.Mutex
 	closeCount        int

@@ -18,7 +18,7 @@ import (
 
 // Some kernels do not advance the file position of an io_uring call on a direct description, so the ring repeats the
 // offset. The device tests that once, with a file that only its own thread can look up. See
-// journal/io-uring-position.md.
+// journal/bugs/io-uring-position.md.
 
 // RingPosition says what the kernel does with the position of an io_uring call on a direct description.
 type RingPosition uint32

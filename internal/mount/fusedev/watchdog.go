@@ -17,7 +17,7 @@ import (
 
 // A notification, or a call on the mount's own files, can wait uninterruptibly for a request. If the mount is killed meanwhile,
 // that thread keeps the device open, so the request never fails.
-// Only another process can end that. See journal/killed-during-notification.md.
+// Only another process can end that. See journal/bugs/killed-during-notification.md.
 
 const (
 	watchdogArgument = "--abort-killed-mount"

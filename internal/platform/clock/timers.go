@@ -10,7 +10,7 @@ import (
 )
 
 // A timer of the Go runtime wakes an idle process about ten times: the poller rounds its timeout to milliseconds, and the
-// monitor thread polls from the expiry until the timer has run. See journal/mount-cpu.md.
+// monitor thread polls from the expiry until the timer has run. See journal/decisions/mount-cpu.md.
 
 // RemoveTimer is timer.Stop that also spares the process the wake-up, if timer is its earliest.
 func RemoveTimer(timer *time.Timer) (wasActive bool) {

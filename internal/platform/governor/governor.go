@@ -2,7 +2,7 @@
 //
 // Most mounts are nearly idle. With more than one processor, each hand-off between goroutines then
 // wakes a second thread, which costs more than the request itself. A busy mount needs several
-// processors and a larger heap. See journal/mount-cpu.md and journal/node-runtime.md.
+// processors and a larger heap. See journal/decisions/mount-cpu.md and journal/decisions/node-runtime.md.
 package governor
 
 import (

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A round waits for more requests once a node gets minDelayedRate of them per second. The wait
-	// grows with the rate, up to its maximum at maxDelayedRate. See journal/store-cpu.md.
+	// grows with the rate, up to its maximum at maxDelayedRate. See journal/decisions/store-cpu.md.
 	minDelayedRate = 300
 	maxDelayedRate = 1000
 	rateWindow     = 100 * time.Millisecond

@@ -13,7 +13,7 @@ import (
 )
 
 // A move copies an object whose metadata no gateway has read. The copy leaves the history of its former key, and joins
-// that of the new one. See journal/permissions-of-moved-objects.md.
+// that of the new one. See journal/bugs/permissions-of-moved-objects.md.
 
 // boundaryMetadataName is the item of user metadata that names the version which such a copy has replaced. That is
 // another file's, so its permissions do not pass on. The value is "KEYHASH-VERSION".

@@ -9,7 +9,7 @@ import (
 )
 
 // SeaweedFS lists a version by the start of its write, so the one that a gateway write has replaced can be listed
-// below versions that it had itself overwritten. See journal/overlapping-puts-on-seaweedfs.md.
+// below versions that it had itself overwritten. See journal/bugs/overlapping-puts-on-seaweedfs.md.
 
 // canFollowReplacedVersion reports whether suspect can have ended after the version that above, a gateway write, meant to replace.
 func (e *Engine) canFollowReplacedVersion(ctx context.Context, state keyState, above, suspect historyItem) (bool, error) {

@@ -201,7 +201,7 @@ func checkSeed(seed, schedule uint64, generate func(*rand.Rand) scenario) error 
 	return nil
 }
 
-// See journal/repeated-export-at-failover.md. A change of the engine's requests can move the bug to another seed.
+// See journal/bugs/repeated-export-at-failover.md. A change of the engine's requests can move the bug to another seed.
 func TestKnownBugRepeatedExportMakesASaveAConflictCopy(t *testing.T) {
 	err := checkSeed(1723011, 0, func(random *rand.Rand) scenario {
 		s := generateScenario(random, "")

@@ -12,7 +12,7 @@ import (
 )
 
 // An import reads only the current version of a key. A version that it skips can have permissions for it to keep,
-// and the event of that one can be late or lost. See journal/skipped-permissions.md.
+// and the event of that one can be late or lost. See journal/bugs/skipped-permissions.md.
 
 // extractHistories returns the Hints.History of each key in currentByKey, unless page ends within that history.
 // It spares each import a listing, which on SeaweedFS reads the whole directory.

@@ -15,7 +15,7 @@ import (
 )
 
 // A refresh costs one request for each directory. In a tree of small directories, one listing without a delimiter
-// shows which of them need it. See journal/rename-without-feed.md.
+// shows which of them need it. See journal/bugs/rename-without-feed.md.
 
 // maxDigestCount bounds the memory of one import.
 const maxDigestCount = 1 << 20

@@ -1,6 +1,6 @@
 // Package peercopy spreads the server-side copies of one shard over the other gateways, since their
 // requests are most of the CPU that a move costs. The leader of a key still records the intent and the outcome.
-// See journal/directory-move.md.
+// See journal/decisions/directory-move.md.
 package peercopy
 
 import (

@@ -253,7 +253,7 @@ func replacesDeletedFile(txn *statemachine.Txn, replaced *namespace.Entry, reque
 }
 
 // selectPrivatePermissions returns inherited, the attributes of a new key, as far as they do not expose a file that
-// has the permissions of kept in missing. See journal/put-directly-after-delete.md.
+// has the permissions of kept in missing. See journal/bugs/put-directly-after-delete.md.
 func selectPrivatePermissions(kept, inherited model.Attributes, missing protocol.AttributeMask) model.Attributes {
 	restrictedKept, restrictedInherited := kept, inherited
 	if missing&protocol.SetMode != 0 {

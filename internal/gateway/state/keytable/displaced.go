@@ -7,7 +7,7 @@ import (
 )
 
 // An export can replace a base that a renamed inode still refers to. The bucket then has a pointer to that version,
-// so that a recovery which lacks the rename can keep it. See journal/missing-rename.md.
+// so that a recovery which lacks the rename can keep it. See journal/bugs/missing-rename.md.
 
 // maxDisplacedCount bounds Record.Displaced. The pointer of a dropped element stays in the bucket until a recovery.
 const maxDisplacedCount = 64

@@ -5,7 +5,7 @@ import "duplexfs.dev/duplexfs/internal/api/model"
 // While one owner holds a whole file exclusively, no other owner can get a lock before the first
 // waiter, its successor. Once the holder has promised never to use its lock again, the successor may
 // therefore proceed, whether or not that unlock commits. If it does not, the successor's next lock
-// request completes the handover. See journal/lock-handover.md.
+// request completes the handover. See journal/decisions/lock-handover.md.
 
 // findSuccessor returns the lock on every byte of one lock space, and the first waiter if that wants the same.
 func (s *Set) findSuccessor(isFlock bool) (held *model.Lock, successor waiter, exists bool) {

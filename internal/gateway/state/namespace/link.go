@@ -13,7 +13,7 @@ import (
 
 // An entry embeds its inode, so each name of a hard-linked file has a copy of it, and a key of its
 // own. All names are in one directory, and so on one shard: a command changes every copy at once, and
-// the names share their locks. See journal/hard-links.md.
+// the names share their locks. See journal/decisions/hard-links.md.
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple LinkCommand

@@ -11,7 +11,7 @@ import (
 )
 
 // A lock belongs to an inode, and no host knows which of its names the holder relies on. So the locks
-// also stay in force on a separated name, until the inode has none. See journal/locked-hard-link.md.
+// also stay in force on a separated name, until the inode has none. See journal/bugs/locked-hard-link.md.
 
 // retainFormerLocks keeps the locks of former, if it has any, in force on entry. The caller stores entry.
 func retainFormerLocks(txn *statemachine.Txn, entry *Entry, former model.InodeID) {

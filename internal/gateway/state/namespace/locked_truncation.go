@@ -10,7 +10,7 @@ import (
 )
 
 // A lock holder's truncation counts as a write of everything after the retained bytes, so
-// another holder's save of those merges with it. See journal/locked-truncation-and-record-save.md.
+// another holder's save of those merges with it. See journal/bugs/locked-truncation-and-record-save.md.
 
 // truncationEnd is the End of the WrittenRange of a truncation.
 const truncationEnd = math.MaxInt64

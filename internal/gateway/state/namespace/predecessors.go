@@ -10,7 +10,7 @@ import (
 
 // A released version can be the only content of a document in the bucket: its inode was replaced, or has missed the export.
 // That version is a predecessor of the inode that has the newer content. A message follows renames and replacements to that
-// inode, whose entry keeps the predecessor until it is exported or leaves. See journal/missing-replacement.md.
+// inode, whose entry keeps the predecessor until it is exported or leaves. See journal/bugs/missing-replacement.md.
 
 const (
 	// maxPredecessorCount bounds Entry.Predecessors.

@@ -24,7 +24,7 @@ const (
 	indexOffsetShift = 16
 )
 
-// The commands of `duplexfs recover`; see journal/lost-majority.md.
+// The commands of `duplexfs recover`; see journal/decisions/lost-majority.md.
 var (
 	// Clear deletes a batch of the state of a suspended shard. After the last one, the shard takes every
 	// earlier directory for removed and every earlier lease for expired.

@@ -8,7 +8,7 @@ import (
 )
 
 // A handle knows the permissions that its file had at the open, and another host can have narrowed them since.
-// See journal/conflict-copy-of-removed-file.md.
+// See journal/bugs/conflict-copy-of-removed-file.md.
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple LastPermissions

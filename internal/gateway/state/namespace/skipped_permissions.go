@@ -10,7 +10,7 @@ import (
 )
 
 // An import takes the permissions that its version lacks from the versions that it skips. One of those can precede
-// a chmod or chown that no version states. See journal/skipped-permissions.md.
+// a chmod or chown that no version states. See journal/bugs/skipped-permissions.md.
 
 // skippedAgeMargin covers the error in the age of a version, and the time until its import is applied.
 const skippedAgeMargin = 5 * time.Second

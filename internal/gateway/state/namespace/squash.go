@@ -11,7 +11,7 @@ import (
 )
 
 // A host with root squashing can act as any user but root. These are its checks of a file, which must be atomic
-// with the change. Package mountserver checks directories and reads. See journal/root-squash-on-the-gateway.md.
+// with the change. Package mountserver checks directories and reads. See journal/decisions/root-squash-on-the-gateway.md.
 
 // NewSquashError returns the refusal of a request that needs the rights of root.
 func (o *Origin) NewSquashError() error {

@@ -1,16 +1,0 @@
-# The kernel kept a file's old size after a lock
-
-- **Case:** mount/02, locks/21, locks/24, mount/17, locks/27. **Found by** the independent tests of the mount and of the locks.
-- **Symptom:** under a lock, `sendfile` gave a truncated copy, `RWF_APPEND` overwrote saved bytes, a mapped store was dropped, and reads and `SEEK_END` used an old size.
-- **Cause:** these calls use the kernel's size without a GETATTR. A lock only invalidated the attributes, and another thread's invalidation made the kernel discard the reply with the new size.
-- **Fix:** each request that advances a handle drops the node's pages and sets the size before its reply. The mount keeps bounds on the kernel's size.
-  A store notification raises it. Its source is unreadable, so the kernel sets the size and copies nothing: a real byte needs a read that can fail, and could overwrite a store.
-  No notification lowers it, so the mount calls `statx` on the caller's descriptor in `/proc` until the kernel has the size.
-  Under a lock on another file, a cached READ raises the size before its reply, and an `RWF_APPEND` write is moved to the new end.
-- **Not done:** a mount that may not inspect the caller neither lowers the size before the next GETATTR or short READ, nor recognizes `RWF_APPEND`.
-  A use without a request cannot advance a handle (locks/29), and an advance
-  at the grant would hide unlocked threads' stale reads from the conflict rule: see `test/known_kernel_cache_test.go`.
-  It would also advance a handle that the holder never uses, so a program that reads half a file, locks another, unlocks and reads on gets a mix, as [an experiment](requests-that-are-equal.md) showed.
-  Raising only the kernel's size at the grant would make `sendfile` ask, but would also expose zeros beyond the end to the mappings of threads without a lock.
-- **Cost:** two notifications for each advance, and for a shorter revision a listing of the caller's descriptors and one GETATTR. The time was not measured.
-- **Tests:** `TestCallsWithoutGetattrUseTheSizeOfTheLockedRevision`, `TestFirstUseUnderAnotherFilesLockHasTheNewSize`, `TestMappedStoreBeyondTheOldSizeIsSaved`, `TestSizeUnderLockIsExactBesideOtherThreadsLocks`, `TestCachedReadUnderLockReachesTheEndOfAGrowingFile`.
