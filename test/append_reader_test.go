@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 // readingAppender has read half of doc when another host rewrites it. The append timer then saves its first append.
 const readingAppender = `
@@ -27,8 +31,8 @@ func TestTimerSaveKeepsTheSnapshotOfAnAppenderThatReads(t *testing.T) {
 		"another handle": {`os.write(os.open(local + "doc", os.O_WRONLY | os.O_SYNC), b"C")`, "CBBUVW"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.runPython(readingAppender + `
+			f := e2e.UseSharedCluster(t)
+			f.RunPython(readingAppender + `
 append_and_wait(b"V")
 os.write(descriptor, b"W")
 require_equal(os.pread(descriptor, 10, 0), b"AAAAUVW")
@@ -37,13 +41,13 @@ require_equal(os.fstat(descriptor).st_size, 7)
 ` + variant.advance + `
 require_equal(os.pread(descriptor, 10, 0), b"` + variant.expected + `")
 require_equal(os.fstat(descriptor).st_size, 6)`)
-			f.waitForTree(tree{"doc": variant.expected})
+			f.WaitForTree(e2e.Tree{"doc": variant.expected})
 		})
 	}
 }
 
 func TestAppenderThatExceedsItsSnapshotLimitCannotReadBeforeItsSave(t *testing.T) {
-	useSharedCluster(t).runPython(readingAppender + `
+	e2e.UseSharedCluster(t).RunPython(readingAppender + `
 import errno
 appended, error_number = b"U", 0
 while not error_number and len(appended) < 1100 * 2000: # Each read saves one extent, and the limit is 1,024.
@@ -63,8 +67,8 @@ func TestTimerSaveOfARewriteDoesNotAdvanceAReaderOfItsProcess(t *testing.T) {
 	t.Parallel()
 	for _, call := range []string{"fsync", "close"} {
 		t.Run(call, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.runPython(`
+			f := e2e.UseSharedCluster(t)
+			f.RunPython(`
 write_file(remote + "doc", b"AAAA")
 reader, appender = os.open(local + "doc", os.O_RDWR), os.open(local + "doc", os.O_WRONLY | os.O_APPEND)
 head = os.pread(reader, 2, 0)
@@ -78,14 +82,14 @@ os.` + call + `(appender)
 require_equal(os.pread(reader, 10, 0), b"BBC")
 os.pwrite(reader, b"D", 0)
 os.close(reader)`)
-			f.waitForTree(tree{"doc": "DBC"})
+			f.WaitForTree(e2e.Tree{"doc": "DBC"})
 		})
 	}
 }
 
 func TestUnreadRelativeOfADeferredMergeKeepsAnotherHostsAppend(t *testing.T) {
-	f := useSharedCluster(t)
-	f.runPython(`
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
 write_file(remote + "log", b"0123")
 appender = os.open(local + "log", os.O_RDWR | os.O_APPEND)
 os.pread(appender, 4, 0)
@@ -96,5 +100,5 @@ os.write(appender, b"own")
 os.fsync(appender)
 os.pwrite(writer, b"XXXX", 4)
 os.close(writer)`)
-	f.waitForTree(tree{"log": "abcdXXXXRSown", retainedPrefix + "log": "abcdTHEIRSown"})
+	f.WaitForTree(e2e.Tree{"log": "abcdXXXXRSown", e2e.RetainedPrefix + "log": "abcdTHEIRSown"})
 }

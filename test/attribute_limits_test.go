@@ -4,20 +4,22 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestObjectWithAnInvalidOwnerCanBeRemoved(t *testing.T) {
-	f := useSharedCluster(t)
+	f := e2e.UseSharedCluster(t)
 	for _, name := range []string{"file-owner", "file-group"} {
-		f.putObjectWithUserMetadata(name, "body", map[string]string{name: "4294967295"})
-		f.waitForOutput(f.hosts[0], "cat "+name, "body")
-		f.hosts[0].runScript("rm " + name)
+		f.PutObjectWithUserMetadata(name, "body", map[string]string{name: "4294967295"})
+		f.WaitForOutput(f.Hosts[0], "cat "+name, "body")
+		f.Hosts[0].RunScript("rm " + name)
 	}
 }
 
 func TestAllAcceptedExtendedAttributesCanBeListed(t *testing.T) {
-	f := useSharedCluster(t)
-	require.Equal(t, "256", f.runPython(`
+	f := e2e.UseSharedCluster(t)
+	require.Equal(t, "256", f.RunPython(`
 import errno, os, sys
 os.chdir(sys.argv[1])
 open("doc", "w").close()

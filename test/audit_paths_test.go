@@ -9,12 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestAuditLogHasTheCurrentPathAndTheUser(t *testing.T) {
 	logPath := filepath.Join(t.TempDir(), "audit.log")
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: append([]string{"--audit-log", logPath}, longLease...)})
-	f.runPython(`
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: append([]string{"--audit-log", logPath}, e2e.LongLease...)})
+	f.RunPython(`
 import os, sys
 os.chdir(sys.argv[1])
 for index in range(10):

@@ -13,19 +13,20 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestBlockedAuditLogStopsNoSaveAndLosesNoRecord(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "audit.log")
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: append([]string{"--audit-log", path}, longLease...)})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: append([]string{"--audit-log", path}, e2e.LongLease...)})
 	// The open of a FIFO blocks in the kernel, as a write to a frozen volume does.
 	require.NoError(t, syscall.Mkfifo(path+".fifo", 0o600))
 	require.NoError(t, os.Rename(path+".fifo", path))
-	f.waitForClusterStatus(func(report *admin.Status) bool {
-		f.hosts[0].writeFile("first", "saved")
+	f.WaitForClusterStatus(func(report *admin.Status) bool {
+		f.Hosts[0].MustWriteFile("first", "saved")
 		return strings.Contains(report.FormatHealth(), "writes to the audit log")
 	})
-	f.hosts[0].writeFile("second", "saved")
+	f.Hosts[0].MustWriteFile("second", "saved")
 
 	reader, err := os.OpenFile(path, os.O_RDWR, 0)
 	require.NoError(t, err)
@@ -34,5 +35,5 @@ func TestBlockedAuditLogStopsNoSaveAndLosesNoRecord(t *testing.T) {
 	for lines := bufio.NewScanner(reader); !strings.Contains(lines.Text(), "second"); {
 		require.True(t, lines.Scan(), lines.Err())
 	}
-	f.waitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy })
+	f.WaitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy })
 }

@@ -9,15 +9,16 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestLockSurvivesMoreBlockedReadsThanAHostHasCalls(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: []string{"--lease", "15s"}})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: []string{"--lease", "15s"}})
 	for index := range 1200 {
-		f.putObject(fmt.Sprint("documents/", index), generateContent(1, 140_000))
+		f.PutObject(fmt.Sprint("documents/", index), e2e.GenerateContent(1, 140_000))
 	}
-	f.runTool("sync", "/")
-	script := f.startSuspendedScript("ulimit -n 4096; " + formatPython(`
+	f.RunTool("sync", "/")
+	script := f.StartSuspendedScript("ulimit -n 4096; " + e2e.FormatPython(`
 lock = os.open("lock", os.O_RDWR | os.O_CREAT)
 fcntl.flock(lock, fcntl.LOCK_EX)
 os.write(lock, b"saved")
@@ -29,11 +30,11 @@ for thread in threads:
 for thread in threads:
     thread.join()
 os.fsync(lock)`))
-	f.applyToGateways(control.Rule{Action: control.Blackhole, Operations: []string{"GetObject"}, KeyPrefix: f.bucket.Prefix + "document"})
+	f.ApplyToGateways(control.Rule{Action: control.Blackhole, Operations: []string{"GetObject"}, KeyPrefix: f.Bucket.Prefix + "document"})
 	result := make(chan error)
-	go func() { result <- script.finishScript() }()
+	go func() { result <- script.FinishScript() }()
 	time.Sleep(25 * time.Second)
-	f.setStoreFaults(control.Faults{})
+	f.SetStoreFaults(control.Faults{})
 	require.NoError(t, <-result)
-	f.waitForObject("lock", "saved")
+	f.WaitForObject("lock", "saved")
 }

@@ -12,29 +12,30 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestUnreadableObjectListsAndOnlyItsReadFails(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
-	f.applyToGateways(control.Rule{Action: control.Deny, Operations: []string{"HeadObject", "GetObject"}, KeyPrefix: f.bucket.Prefix + "d/sealed"})
-	f.putObject("d/open", "readable")
-	f.importObject("d/sealed", "secret")
-	f.importObject("d/open", "readable")
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
+	f.ApplyToGateways(control.Rule{Action: control.Deny, Operations: []string{"HeadObject", "GetObject"}, KeyPrefix: f.Bucket.Prefix + "d/sealed"})
+	f.PutObject("d/open", "readable")
+	f.ImportObject("d/sealed", "secret")
+	f.ImportObject("d/open", "readable")
 
-	require.Equal(t, "open 8\nsealed 6", f.hosts[0].runScript(`cd d; stat -c '%n %s' *`))
-	f.hosts[0].requireContent("d/open", "readable")
-	_, err := f.hosts[0].ReadFile("d/sealed")
+	require.Equal(t, "open 8\nsealed 6", f.Hosts[0].RunScript(`cd d; stat -c '%n %s' *`))
+	f.Hosts[0].RequireContent("d/open", "readable")
+	_, err := f.Hosts[0].ReadFile("d/sealed")
 	require.ErrorIs(t, err, syscall.EACCES)
 }
 
 func TestBucketPolicyIsMetOrRefusedAtStart(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
-	f.importObject("old", "from the service")
-	gateway := f.cluster.Gateways[0]
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: e2e.LongLease})
+	f.ImportObject("old", "from the service")
+	gateway := f.Cluster.Gateways[0]
 	gateway.Kill()
-	f.setStoreFaults(control.Faults{Policy: control.Policy{RequireKMS: true, RequireConditionalWrites: true, RequireHeaderAuthentication: true}})
+	f.SetStoreFaults(control.Faults{Policy: control.Policy{RequireKMS: true, RequireConditionalWrites: true, RequireHeaderAuthentication: true}})
 	_ = gateway.Restart(t.Context()) // it can exit before or after it reports that it has started
-	f.waitUntil(func() error {
+	f.WaitUntil(func() error {
 		if log := gateway.ReadLogTail(20); gateway.IsRunning() || !strings.Contains(log, "--sse") {
 			return fmt.Errorf("the gateway has not exited with the cause: %s", log)
 		}
@@ -43,27 +44,27 @@ func TestBucketPolicyIsMetOrRefusedAtStart(t *testing.T) {
 
 	gateway.Args = append(gateway.Args, "--sse=aws:kms", "--sse-kms-key-id=claims-key")
 	require.NoError(t, gateway.Restart(t.Context()))
-	large := generateContent(1, 9<<20)
-	f.hosts[0].writeFile("large", large)
-	f.hosts[0].runScript("printf small > small; mv old renamed")
-	f.waitForTree(tree{"large": large, "small": "small", "renamed": "from the service"})
+	large := e2e.GenerateContent(1, 9<<20)
+	f.Hosts[0].MustWriteFile("large", large)
+	f.Hosts[0].RunScript("printf small > small; mv old renamed")
+	f.WaitForTree(e2e.Tree{"large": large, "small": "small", "renamed": "from the service"})
 }
 
 func TestObjectWithFullMetadataIsExported(t *testing.T) {
-	f := useSharedCluster(t)
-	client, name := f.bucket.SDK, f.bucket.Bucket
+	f := e2e.UseSharedCluster(t)
+	client, name := f.Bucket.SDK, f.Bucket.Bucket
 	metadata := map[string]string{"notes": strings.Repeat("n", 2040)}
 	_, err := client.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: name, Key: f.bucket.GetFullKey("a"), Body: strings.NewReader("1"), Metadata: metadata, CacheControl: aws.String("no-store"),
+		Bucket: name, Key: f.Bucket.GetFullKey("a"), Body: strings.NewReader("1"), Metadata: metadata, CacheControl: aws.String("no-store"),
 	})
 	require.NoError(t, err)
-	f.waitForTree(tree{"a": "1"})
+	f.WaitForTree(e2e.Tree{"a": "1"})
 
-	f.hosts[0].runScript("printf 2 >> a")
-	f.waitForTree(tree{"a": "12"})
-	f.hosts[0].runScript("mv a b")
-	f.waitForTree(tree{"b": "12"})
-	object, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: name, Key: f.bucket.GetFullKey("b")})
+	f.Hosts[0].RunScript("printf 2 >> a")
+	f.WaitForTree(e2e.Tree{"a": "12"})
+	f.Hosts[0].RunScript("mv a b")
+	f.WaitForTree(e2e.Tree{"b": "12"})
+	object, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: name, Key: f.Bucket.GetFullKey("b")})
 	require.NoError(t, err)
 	require.Equal(t, metadata, object.Metadata)
 	require.Regexp(t, `^no-store, `, *object.CacheControl)

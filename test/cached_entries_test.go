@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // cachedDirectories defines cache_directory, after which the kernel of host 0 has the entries of NAME/inner.
@@ -30,7 +31,7 @@ def require_absent(name):
 `
 
 func TestPathOfACachedDirectoryEndsWithAnotherHostsChange(t *testing.T) {
-	useSharedCluster(t).runPython(cachedDirectories + `
+	e2e.UseSharedCluster(t).RunPython(cachedDirectories + `
 import shutil
 def rename_away(path):
     os.rename(path, path + "-new")
@@ -44,7 +45,7 @@ for index, delay in enumerate((0, 0, 0.3, 1.2)):
 }
 
 func TestCachedDirectoryIsRecalledAfterItsHostHasChangedIt(t *testing.T) {
-	useSharedCluster(t).runPython(cachedDirectories + `
+	e2e.UseSharedCluster(t).RunPython(cachedDirectories + `
 for index in range(4):
     os.mkdir(local + f"parent{index}")
     for source, target in ((f"a{index}", f"b{index}"), (f"c{index}", f"parent{index}/c"), (f"d{index}", f"d{index}")):
@@ -56,7 +57,7 @@ for index in range(4):
 }
 
 func TestRecallKeepsThePathOfAWorkingDirectory(t *testing.T) {
-	useSharedCluster(t).runPython(cachedDirectories + `
+	e2e.UseSharedCluster(t).RunPython(cachedDirectories + `
 cache_directory("outer")
 os.chdir(local + "outer/inner")
 os.chmod(remote + "outer", 0o750)
@@ -65,8 +66,8 @@ require_equal(stat.S_IMODE(os.stat("..").st_mode), 0o750)`)
 }
 
 func TestPausedHostForgetsTheDirectoriesThatItsKernelHasCached(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
-	f.runPython(cachedDirectories + fmt.Sprintf("mount = %d", f.cluster.Hosts[0].PID()) + `
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.RunPython(cachedDirectories + fmt.Sprintf("mount = %d", f.Cluster.Hosts[0].PID()) + `
 import signal
 cache_directory("outer")
 os.kill(mount, signal.SIGSTOP)
@@ -78,7 +79,7 @@ require_absent("outer")`)
 }
 
 func TestHostsRenameTheirSiblingsOfDirectoriesThatBothHaveCached(t *testing.T) {
-	useSharedCluster(t).runPython(cachedDirectories + `
+	e2e.UseSharedCluster(t).RunPython(cachedDirectories + `
 def rename_repeatedly(directory, own):
     for index in range(50):
         for name in os.listdir(directory):
@@ -92,7 +93,7 @@ require_equal([read_file(local + name + "/inner/file") for name in ("a50", "b50"
 }
 
 func TestOldPathEndsWithTheRenameThatBeatsThisHostsOwn(t *testing.T) {
-	startDistantCluster(t).runPython(cachedDirectories + `
+	e2e.StartDistantCluster(t).RunPython(cachedDirectories + `
 def rename_directory(directory, name, suffix):
     try:
         os.rename(directory + name, directory + name + suffix)
@@ -110,13 +111,13 @@ for index in range(10):
 }
 
 func TestKernelLooksUpADirectoryOnlyOncePerLease(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, MountArgs: []string{"--log-requests"}})
-	f.runPython(cachedDirectories + `
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, MountArgs: []string{"--log-requests"}})
+	f.RunPython(cachedDirectories + `
 cache_directory("outer")
 for _ in range(200):
     os.stat(local + "outer/inner/file")`)
 	countLookups := func(name string) int {
-		return strings.Count(f.cluster.Hosts[0].ReadLogTail(10_000), strconv.Quote(name))
+		return strings.Count(f.Cluster.Hosts[0].ReadLogTail(10_000), strconv.Quote(name))
 	}
 	require.GreaterOrEqual(t, countLookups("file"), 200)
 	require.Less(t, countLookups("inner"), 100)

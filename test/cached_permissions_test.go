@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -32,8 +33,8 @@ def call_as_user(function, groups=()):
 `
 
 func TestFormerOwnerCannotChangeAFileThroughADescriptor(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).runPython(userPrelude + `
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(userPrelude + `
 write_file(remote + "file", b"content")
 os.mkdir(remote + "directory")
 for name in ("file", "directory"):
@@ -49,8 +50,8 @@ for name in ("file", "directory"):
 }
 
 func TestTouchThroughADescriptorNeedsTheCurrentPermissions(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).runPython(userPrelude + `
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(userPrelude + `
 for owner, mode, expected in ((0, 0o600, errno.EACCES), (0, 0o666, 0), (1001, 0o400, 0)):
     name = f"{owner}-{mode}"
     write_file(remote + name, b"content")
@@ -62,8 +63,8 @@ for owner, mode, expected in ((0, 0o600, errno.EACCES), (0, 0o666, 0), (1001, 0o
 }
 
 func TestKnownBugNewOwnerCannotChangeAFileThroughAnOlderDescriptor(t *testing.T) {
-	skipUnlessRoot(t)
-	devclustertest.LogViolation(t, "apps/12", useSharedCluster(t).findViolation("0", userPrelude+`
+	e2e.SkipUnlessRoot(t)
+	devclustertest.LogViolation(t, "apps/12", e2e.UseSharedCluster(t).FindViolation("0", userPrelude+`
 write_file(remote + "file", b"content")
 descriptor = os.open(local + "file", os.O_RDONLY)
 os.chown(remote + "file", 1001, 1001)
@@ -71,16 +72,16 @@ print(call_as_user(lambda: os.fchmod(descriptor, 0o600)))`))
 }
 
 func TestCapabilitiesReplaceOwnership(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).hosts[0].runScript(`chmod 777 .
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).Hosts[0].RunScript(`chmod 777 .
 		setpriv --reuid 1001 --regid 1001 --clear-groups --inh-caps +chown,+fowner,+dac_override --ambient-caps +chown,+fowner,+dac_override \
 			sh -ec 'echo content > file; chown 1002:1002 file; chmod 600 file; chown 1003 file; echo more >> file'
 		test "$(stat -c %u:%a file)" = 1003:600`)
 }
 
 func TestOpenWithoutLookupChecksTheNewestMode(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).runPython(userPrelude + `
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(userPrelude + `
 write_file(remote + "document", b"public")
 os.chmod(remote + "document", 0o666)
 descriptor = os.open(local + "document", os.O_RDONLY)
@@ -96,57 +97,57 @@ require_equal(read_file(remote + "document"), b"private content")`)
 }
 
 func TestOpenChecksTheModeOfTheObjectThatItImports(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: append([]string{"--scan-rate=1"}, longLease...)})
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: append([]string{"--scan-rate=1"}, e2e.LongLease...)})
 	flagsByName := map[string]string{"read": "os.O_RDWR | os.O_CREAT", "truncated": "os.O_WRONLY | os.O_CREAT | os.O_TRUNC"}
 	for name := range flagsByName {
-		f.hosts[1].runScript("umask 0; echo -n public > " + name)
-		f.waitForObject(name, "public")
+		f.Hosts[1].RunScript("umask 0; echo -n public > " + name)
+		f.WaitForObject(name, "public")
 	}
-	f.waitForQueuedEvents(0)
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	f.WaitForQueuedEvents(0)
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
 	for name, flags := range flagsByName {
-		f.putObjectWithUserMetadata(name, "private", map[string]string{"file-owner": "0", "file-group": "0", "file-permissions": "0100600"})
-		f.runPython(userPrelude + `require_equal(call_as_user(lambda: os.open("` + name + `", ` + flags + `)), errno.EACCES)`)
-		f.hosts[1].requireContent(name, "private")
+		f.PutObjectWithUserMetadata(name, "private", map[string]string{"file-owner": "0", "file-group": "0", "file-permissions": "0100600"})
+		f.RunPython(userPrelude + `require_equal(call_as_user(lambda: os.open("` + name + `", ` + flags + `)), errno.EACCES)`)
+		f.Hosts[1].RequireContent(name, "private")
 	}
 }
 
 func TestSquashedLookupSurvivesTheEvictionOfASecondNodeOfItsDirectory(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startMinimalCluster(t)
-	host, err := f.cluster.AddRestrictedHost(t.Context(), pki.Identity{RootSquash: true})
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartMinimalCluster(t)
+	host, err := f.Cluster.AddRestrictedHost(t.Context(), pki.Identity{RootSquash: true})
 	require.NoError(t, err)
-	f.hosts[0].runScript("chmod 777 .")
+	f.Hosts[0].RunScript("chmod 777 .")
 	pruneDirectory := func(key string) {
-		f.deleteObject(key)
-		f.waitUntil(func() error { return f.compareMounts(tree{}) })
+		f.DeleteObject(key)
+		f.WaitUntil(func() error { return f.CompareMounts(e2e.Tree{}) })
 	}
 	enterDirectory := func() *fileagent.Agent {
-		agent, err := fileagent.Start(filepath.Join(host.MountPath, f.directory, "inbox"))
+		agent, err := fileagent.Start(filepath.Join(host.MountPath, f.Directory, "inbox"))
 		require.NoError(t, err)
 		t.Cleanup(agent.Stop)
 		return agent
 	}
-	f.importObject("inbox/first", "scan")
+	f.ImportObject("inbox/first", "scan")
 	daemon := enterDirectory()
 	pruneDirectory("inbox/first")
-	f.waitUntil(func() error { return f.startProcessOnMount(host.MountPath).Mkdir("inbox") })
+	f.WaitUntil(func() error { return f.StartProcessOnMount(host.MountPath).Mkdir("inbox") })
 	job := enterDirectory()
-	f.waitForObject("inbox/", "")
+	f.WaitForObject("inbox/", "")
 	pruneDirectory("inbox/")
-	f.importObject("inbox/claim/scan", "scan")
+	f.ImportObject("inbox/claim/scan", "scan")
 	for _, agent := range []*fileagent.Agent{daemon, job} {
-		f.waitUntil(func() error {
+		f.WaitUntil(func() error {
 			_, err := agent.ReadDirectory("claim")
 			return err
 		})
 	}
 	require.NoError(t, job.Kill())
-	f.hosts[0].runScript("mount -i -o remount,nosuid,nodev " + host.MountPath) // evicts the unused entries
+	f.Hosts[0].RunScript("mount -i -o remount,nosuid,nodev " + host.MountPath) // evicts the unused entries
 	for range 10 {                                                             // The kernel sends FORGET asynchronously.
 		_, err = daemon.Stat("claim/scan")
 		require.NoError(t, err)
-		time.Sleep(pollInterval)
+		time.Sleep(e2e.PollInterval)
 	}
 }

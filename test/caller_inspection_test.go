@@ -5,10 +5,11 @@ import (
 	"testing"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestLocksAndExclusiveCreatesChangeNoLimitOfTheCaller(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 before = read_file("/proc/self/limits")
 descriptor = os.open(local + "lock", os.O_RDWR | os.O_CREAT | os.O_EXCL)
 fcntl.flock(descriptor, fcntl.LOCK_EX)
@@ -18,8 +19,8 @@ require_equal(read_file("/proc/self/limits"), before)`)
 
 // The bytes that the mount reads include those of /proc, where each mapping has a line of at least 40.
 func TestOpensAndSavesDoNotReadTheMappingsOfTheCaller(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
-	f.runPython(fmt.Sprintf(`
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.RunPython(fmt.Sprintf(`
 MAPPING_COUNT, ROUND_COUNT = 20_000, 20
 
 def count_read_bytes():
@@ -36,5 +37,5 @@ for index in range(ROUND_COUNT):
     os.close(descriptor)
     require_equal(read_file(local + "doc")[0], index)
 read_bytes = count_read_bytes() - initial_count
-assert read_bytes < 40 * MAPPING_COUNT * ROUND_COUNT // 4, read_bytes`, f.cluster.Hosts[0].PID()))
+assert read_bytes < 40 * MAPPING_COUNT * ROUND_COUNT // 4, read_bytes`, f.Cluster.Hosts[0].PID()))
 }

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestNewLeaseOfARunningMountHasItsOwnDuration(t *testing.T) {
-	f, setPartitioned := startClusterWithShortTimeout(t, []string{"--lease=12s"})
+	f, setPartitioned := e2e.StartClusterWithShortTimeout(t, []string{"--lease=12s"})
 	const holdLock = `
 def take_lock():
     global descriptor
@@ -19,19 +21,19 @@ while get_errno(take_lock):
     time.sleep(0.1)
 suspend_program()
 require_equal(get_errno(os.pread, descriptor, 3, 0), errno.EIO)`
-	f.hosts[1].writeFile("ledger", "old")
-	gateway := f.cluster.Gateways[0]
+	f.Hosts[1].MustWriteFile("ledger", "old")
+	gateway := f.Cluster.Gateways[0]
 	gateway.Stop()
 	gateway.Args = append(gateway.Args, "--lease=3s")
 	require.NoError(t, gateway.Restart(t.Context()))
 	for range 2 { // The first round replaces the lease of 12 s.
-		holder := f.startSuspendedPython(holdLock)
+		holder := f.StartSuspendedPython(holdLock)
 		setPartitioned(true)
-		f.waitUntil(func() error {
-			_, err := f.hosts[1].tryScript("flock --nonblock ledger true")
+		f.WaitUntil(func() error {
+			_, err := f.Hosts[1].TryScript("flock --nonblock ledger true")
 			return err
 		})
-		require.NoError(t, holder.finishScript())
+		require.NoError(t, holder.FinishScript())
 		setPartitioned(false)
 	}
 }

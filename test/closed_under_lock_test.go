@@ -9,24 +9,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestLockStaysUntilTruncationOfAnotherProcessIsPublished(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: longLease})
-	holder, directories := f.addHostWithShortTimeout(), f.createLedDirectories()
-	successor, mount, path, lockPath := f.hosts[0], f.cluster.Hosts[1], directories[0]+"/doc", directories[2]+"/lock"
-	successor.writeFile(path, "old")
-	successor.writeFile(lockPath, "old")
-	lock, successorLock := holder.openFile(lockPath, os.O_RDONLY), successor.openFile(lockPath, os.O_RDONLY)
-	f.waitUntil(func() error { return lock.Lock(exclusiveFlock) })
-	f.hosts[0] = holder
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: e2e.LongLease})
+	holder, directories := f.AddHostWithShortTimeout(), f.CreateLedDirectories()
+	successor, mount, path, lockPath := f.Hosts[0], f.Cluster.Hosts[1], directories[0]+"/doc", directories[2]+"/lock"
+	successor.MustWriteFile(path, "old")
+	successor.MustWriteFile(lockPath, "old")
+	lock, successorLock := holder.OpenFile(lockPath, os.O_RDONLY), successor.OpenFile(lockPath, os.O_RDONLY)
+	f.WaitUntil(func() error { return lock.Lock(e2e.ExclusiveFlock) })
+	f.Hosts[0] = holder
 	// The first close makes the truncation durable, so the last one returns without a request.
-	truncation := f.startSuspendedScript("exec 3> " + path + " 4>&3 4>&-; suspend")
+	truncation := f.StartSuspendedScript("exec 3> " + path + " 4>&3 4>&-; suspend")
 
-	require.NoError(t, mount.SetBlockedPeers(t.Context(), f.cluster.Gateways[:1], f.cluster.Gateways[:1]))
-	require.NoError(t, truncation.finishScript())
-	require.ErrorIs(t, lock.Unlock(exclusiveFlock), syscall.EIO)
-	require.ErrorIs(t, successorLock.Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
-	require.NoError(t, errors.Join(lock.Close(), mount.SetBlockedPeers(t.Context(), nil, nil), successorLock.Lock(exclusiveFlock)))
-	successor.requireContent(path, "")
+	require.NoError(t, mount.SetBlockedPeers(t.Context(), f.Cluster.Gateways[:1], f.Cluster.Gateways[:1]))
+	require.NoError(t, truncation.FinishScript())
+	require.ErrorIs(t, lock.Unlock(e2e.ExclusiveFlock), syscall.EIO)
+	require.ErrorIs(t, successorLock.Lock(e2e.NonBlockingFlock), syscall.EWOULDBLOCK)
+	require.NoError(t, errors.Join(lock.Close(), mount.SetBlockedPeers(t.Context(), nil, nil), successorLock.Lock(e2e.ExclusiveFlock)))
+	successor.RequireContent(path, "")
 }

@@ -15,18 +15,19 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestColdReadTakesThreeRequestsInTwoSteps(t *testing.T) {
-	skipUnlessRoot(t) // Only then does the mount know that a lookup belongs to an open.
+	e2e.SkipUnlessRoot(t) // Only then does the mount know that a lookup belongs to an open.
 	layer := simdata.Layer{Count: 2_000_000_000, SizeDivisor: 64}
-	f := startPrivateCluster(t, devcluster.Config{
-		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, longLease...), BaseLayer: layer,
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, e2e.LongLease...), BaseLayer: layer,
 	})
-	proxy := f.startStoreProxy()
-	f.waitForMeasuredFeed()
+	proxy := f.StartStoreProxy()
+	f.WaitForMeasuredFeed()
 	readDocument := func(index int) {
-		content, err := os.ReadFile(filepath.Join(f.cluster.Hosts[0].MountPath, layer.GetKey(index)))
+		content, err := os.ReadFile(filepath.Join(f.Cluster.Hosts[0].MountPath, layer.GetKey(index)))
 		require.NoError(t, err)
 		require.Equal(t, layer.GetDocument(index), content)
 	}
@@ -39,7 +40,7 @@ func TestColdReadTakesThreeRequestsInTwoSteps(t *testing.T) {
 	kindByRequest := map[string]string{}
 	downloadStarted := make(chan struct{})
 	recordDownload := sync.OnceFunc(func() { close(downloadStarted) })
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		kind, query := request.Method, request.URL.Query()
 		if query.Has("prefix") {
 			kind = "LIST"
@@ -55,12 +56,12 @@ func TestColdReadTakesThreeRequestsInTwoSteps(t *testing.T) {
 			case http.MethodHead:
 				select {
 				case <-downloadStarted:
-				case <-time.After(conditionTimeout / 4):
+				case <-time.After(e2e.ConditionTimeout / 4):
 					t.Error("the GET waits for the HEAD")
 				}
 			}
 		}
-		proxy.store.ServeHTTP(writer, request)
+		proxy.Store.ServeHTTP(writer, request)
 	})
 	readDocument(coldIndex)
 

@@ -1,11 +1,15 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 // raceDirectoryRenames requires one winner whenever two hosts call rename_directory(source, target), which returns 0 or a negative errno.
-func (f *fixture) raceDirectoryRenames(definitions string) {
-	f.t.Helper()
-	f.runPython(definitions + `
+func raceDirectoryRenames(f *e2e.Fixture, definitions string) {
+	f.T.Helper()
+	f.RunPython(definitions + `
 def claim_job(directory, delay):
     time.sleep(delay)
     results.append(rename_directory(f"{directory}job{index}", f"{directory}job{index}.claimed"))
@@ -19,7 +23,7 @@ for index in range(200):
 
 func TestOneRingWinsTheRenameOfADirectory(t *testing.T) {
 	skipWithoutRings(t)
-	startDistantCluster(t).raceDirectoryRenames(ringDefinitions + `
+	raceDirectoryRenames(e2e.StartDistantCluster(t), ringDefinitions+`
 def rename_directory(source, target):
     IORING_OP_RENAMEAT, AT_FDCWD = 35, -100
     source, target = (ctypes.create_string_buffer(path.encode()) for path in (source, target))

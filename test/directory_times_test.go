@@ -1,10 +1,14 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 // tar compares the times of an open directory before and after it reads the entries.
 func TestOpenedDirectoryShowsAnotherHostsChangeAtOnceAndThenKeepsItsTimes(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 def get_times(directory):
     status = os.stat(directory)
     return status.st_mtime_ns, status.st_ctime_ns
@@ -25,7 +29,7 @@ for descriptor, (name, expected) in times_by_descriptor.items():
 }
 
 func TestDirectoryTimesShowAnotherHostsChangeAfterTwoSeconds(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 names = "01234567"
 for name in names:
     os.mkdir(local + name)

@@ -4,12 +4,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestLostUpdateLeavesTheCopyOfADisplacedSaveIntact(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("claim", "base")
-	script := f.startSuspendedScript(formatPython(`
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("claim", "base")
+	script := f.StartSuspendedScript(e2e.FormatPython(`
 import concurrent.futures
 claim, lock = os.open("claim", os.O_RDWR), os.open("lock", os.O_RDWR | os.O_CREAT)
 suspend()
@@ -17,14 +19,14 @@ fcntl.flock(lock, fcntl.LOCK_EX)
 concurrent.futures.ThreadPoolExecutor(1).submit(os.pread, claim, 1, 0).result()
 os.pwrite(claim, b"W", 0)
 os.close(claim)`))
-	release := f.holdExports("claim")
-	f.hosts[1].writeFile("claim", "saved!")
-	f.waitForHeldRequests(true)
-	f.putObject("claim", "object")
+	release := f.HoldExports("claim")
+	f.Hosts[1].MustWriteFile("claim", "saved!")
+	f.WaitForHeldRequests(true)
+	f.PutObject("claim", "object")
 	release()
-	f.waitUntil(func() error {
-		return compareContent("saved!", []byte(f.hosts[1].runScript("find -name 'claim.conflict*' -exec cat {} +")))
+	f.WaitUntil(func() error {
+		return e2e.CompareContent("saved!", []byte(f.Hosts[1].RunScript("find -name 'claim.conflict*' -exec cat {} +")))
 	})
-	require.NoError(t, script.finishScript())
-	require.Equal(t, "Wase object saved!", f.hosts[1].runScript("grep -h . claim* | LC_ALL=C sort | xargs"))
+	require.NoError(t, script.FinishScript())
+	require.Equal(t, "Wase object saved!", f.Hosts[1].RunScript("grep -h . claim* | LC_ALL=C sort | xargs"))
 }

@@ -8,8 +8,8 @@ import (
 
 func TestRenameDoesNotKeepAnEmptiedSubdirectory(t *testing.T) {
 	f, expected := importTreeWithoutFeed(t, 20, 1)
-	f.deleteObject("old/5/0")
+	f.DeleteObject("old/5/0")
 	delete(expected, "new/5/0")
-	require.NoError(t, f.hosts[0].Rename("old", "new"))
-	f.waitForTree(expected)
+	require.NoError(t, f.Hosts[0].Rename("old", "new"))
+	f.WaitForTree(expected)
 }

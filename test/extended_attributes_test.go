@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // extendedAttributeRace leaves descriptor with unsaved writes that have lost to another host's save.
@@ -21,7 +23,7 @@ write_file(remote + "doc", b"winner")
 const separateAttributes = "['user.class'] ['user.class', 'user.digest']"
 
 func TestExtendedAttributesOfALosingHandleAreThoseOfItsCopy(t *testing.T) {
-	require.Equal(t, separateAttributes, useSharedCluster(t).runPython(extendedAttributeRace+`
+	require.Equal(t, separateAttributes, e2e.UseSharedCluster(t).RunPython(extendedAttributeRace+`
 os.fsync(descriptor)
 os.setxattr(descriptor, "user.digest", b"loser")
 require_equal(os.getxattr(descriptor, "user.digest"), b"loser")
@@ -36,19 +38,19 @@ print_attributes()`))
 }
 
 func TestSaveThatAPutDisplacesKeepsItsExtendedAttributes(t *testing.T) {
-	f := useSharedCluster(t)
-	release := f.holdExports("doc")
-	f.runPython(`
+	f := e2e.UseSharedCluster(t)
+	release := f.HoldExports("doc")
+	f.RunPython(`
 write_file(local + "doc", b"saved")
 os.setxattr(local + "doc", "user.class", b"medical")`)
-	f.putObject("doc", "put")
+	f.PutObject("doc", "put")
 	release()
-	f.waitForTree(tree{"doc": "put", "doc.conflict": "saved"})
-	require.Equal(t, "['user.class']", f.runPython(`print(os.listxattr(remote + max(os.listdir(remote))))`))
+	f.WaitForTree(e2e.Tree{"doc": "put", "doc.conflict": "saved"})
+	require.Equal(t, "['user.class']", f.RunPython(`print(os.listxattr(remote + max(os.listdir(remote))))`))
 }
 
 func TestExtendedAttributeBeforeALosingSaveReachesOnlyItsCopy(t *testing.T) {
-	require.Equal(t, "['user.class'] ['user.digest', 'user.later']", useSharedCluster(t).runPython(extendedAttributeRace+`
+	require.Equal(t, "['user.class'] ['user.digest', 'user.later']", e2e.UseSharedCluster(t).RunPython(extendedAttributeRace+`
 def get_errno(call, *arguments):
     try:
         call(descriptor, *arguments)
@@ -74,7 +76,7 @@ print_attributes()`))
 }
 
 func TestOpenFileKeepsItsExtendedAttributesWithoutItsName(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 for directory in local, remote:
     for remove in os.unlink, lambda path: os.rename(directory + "other", path):
         write_file(local + "other", b"other")
@@ -90,7 +92,7 @@ for directory in local, remote:
 }
 
 func TestDeferredExtendedAttributeOfAWinningSaveKeepsALaterChange(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 write_file(local + "doc", b"....")
 os.setxattr(local + "doc", "user.removed", b"original")
 descriptor = os.open(local + "doc", os.O_RDWR)
@@ -110,7 +112,7 @@ require_equal({name: os.getxattr(remote + "doc", name) for name in os.listxattr(
 }
 
 func TestLargestExtendedAttributeOfALoserReachesOnlyItsCopy(t *testing.T) {
-	require.Equal(t, separateAttributes, useSharedCluster(t).runPython(extendedAttributeRace+`
+	require.Equal(t, separateAttributes, e2e.UseSharedCluster(t).RunPython(extendedAttributeRace+`
 largest = bytes(65536 - len("user.class" + "medical" + "user.digest"))
 try:
     os.setxattr(descriptor, "user.digest", largest + b"x")

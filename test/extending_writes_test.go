@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // extendingWriteProgram extends a mapped file through the page cache, while other threads make the kernel drop
@@ -46,10 +47,10 @@ while time.monotonic() < deadline:
 
 func TestWriteBackOfAnotherThreadKeepsAWriteThatExtendsTheFile(t *testing.T) {
 	skipWithoutRings(t)
-	useSharedCluster(t).runPython(extendingWriteProgram)
+	e2e.UseSharedCluster(t).RunPython(extendingWriteProgram)
 }
 
 func TestKnownBugMappingBrieflyLacksACachedWrite(t *testing.T) {
 	skipWithoutRings(t)
-	devclustertest.LogViolation(t, "apps/11", useSharedCluster(t).findViolation("0", extendingWriteProgram+"print(stale_count)"))
+	devclustertest.LogViolation(t, "apps/11", e2e.UseSharedCluster(t).FindViolation("0", extendingWriteProgram+"print(stale_count)"))
 }

@@ -9,23 +9,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
-// openWithRetries opens path on f.hosts[0], whose calls can time out.
-func (f *fixture) openWithRetries(path string, flags int) (file *fileagent.File) {
-	f.waitUntil(func() (err error) {
-		file, err = f.hosts[0].Open(path, flags)
+// openWithRetries opens path on f.Hosts[0], whose calls can time out.
+func openWithRetries(f *e2e.Fixture, path string, flags int) (file *fileagent.File) {
+	f.WaitUntil(func() (err error) {
+		file, err = f.Hosts[0].Open(path, flags)
 		return err
 	})
 	return file
 }
 
 func TestLastCloseOfRedirectionFailsOnFencedHost(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
-	f.hosts[1].runScript("printf old | tee lock rewritten truncated")
-	require.NoError(t, f.startProcess(0).openFile("lock", os.O_RDONLY).Lock(exclusiveFlock))
-	program := f.startSuspendedPython(`
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.Hosts[1].RunScript("printf old | tee lock rewritten truncated")
+	require.NoError(t, f.StartProcess(0).OpenFile("lock", os.O_RDONLY).Lock(e2e.ExclusiveFlock))
+	program := f.StartSuspendedPython(`
 descriptors = [os.open(name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) for name in ("rewritten", "created", "truncated")]
 os.close(os.dup(descriptors[2]))
 
@@ -36,14 +37,14 @@ def write_output():
 
 join_processes([start_process(write_output)])
 require_equal([get_errno(os.close, descriptor) for descriptor in descriptors], [errno.EIO] * 3)`)
-	f.expireLease(func() {})
-	require.NoError(t, program.finishScript())
-	f.waitForTree(tree{"lock": "old", "rewritten": "old", "truncated": "old"})
+	f.ExpireLease(func() {})
+	require.NoError(t, program.FinishScript())
+	f.WaitForTree(e2e.Tree{"lock": "old", "rewritten": "old", "truncated": "old"})
 }
 
 func TestCloseRepeatsSaveThatTimedOutAtExitOfChild(t *testing.T) {
-	f, setPartitioned := startClusterWithShortTimeout(t, longLease)
-	program := f.startSuspendedPython(`
+	f, setPartitioned := e2e.StartClusterWithShortTimeout(t, e2e.LongLease)
+	program := f.StartSuspendedPython(`
 descriptors = []
 while get_errno(lambda: descriptors.append(os.open("doc", os.O_WRONLY | os.O_CREAT))):
     pass
@@ -55,34 +56,34 @@ def write_output():
 join_processes([start_process(write_output)])
 require_equal(get_errno(os.close, descriptors[0]), errno.EIO)`)
 	setPartitioned(true)
-	require.NoError(t, program.finishScript())
+	require.NoError(t, program.FinishScript())
 	setPartitioned(false)
-	f.waitForTree(tree{"doc": "report"})
+	f.WaitForTree(e2e.Tree{"doc": "report"})
 }
 
 func TestSyncFailsWhileSaveOfClosedHandleIsPending(t *testing.T) {
-	f, setPartitioned := startClusterWithShortTimeout(t, []string{"--lease=5m"})
-	f.hosts[1].writeFile("doc", "old")
-	synced, written := f.openWithRetries("doc", os.O_RDWR), f.openWithRetries("doc", os.O_RDWR)
+	f, setPartitioned := e2e.StartClusterWithShortTimeout(t, []string{"--lease=5m"})
+	f.Hosts[1].MustWriteFile("doc", "old")
+	synced, written := openWithRetries(f, "doc", os.O_RDWR), openWithRetries(f, "doc", os.O_RDWR)
 	require.NoError(t, written.WriteAll([]byte("new")))
 	setPartitioned(true)
 	require.ErrorIs(t, written.Close(), syscall.EIO)
-	f.waitUntil(func() error { // The kernel reports the last close after close has returned.
+	f.WaitUntil(func() error { // The kernel reports the last close after close has returned.
 		if synced.Sync() == nil {
 			return errors.New("fsync succeeds during the partition")
 		}
 		return nil
 	})
 	setPartitioned(false)
-	f.waitUntil(synced.Sync)
-	f.hosts[1].requireContent("doc", "new")
+	f.WaitUntil(synced.Sync)
+	f.Hosts[1].RequireContent("doc", "new")
 }
 
 func TestSyncReportsOnceThatUnmappedStoresAreLost(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
-	f.hosts[1].runScript("printf old | tee lock doc")
-	require.NoError(t, f.startProcess(0).openFile("lock", os.O_RDONLY).Lock(exclusiveFlock))
-	program := f.startSuspendedPython(`
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.Hosts[1].RunScript("printf old | tee lock doc")
+	require.NoError(t, f.StartProcess(0).OpenFile("lock", os.O_RDONLY).Lock(e2e.ExclusiveFlock))
+	program := f.StartSuspendedPython(`
 import ctypes
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
@@ -97,6 +98,6 @@ while get_errno(os.fsync, synced) != errno.EIO:
     assert time.monotonic() < deadline, "no fsync has reported the loss"
     time.sleep(0.1)
 os.fsync(synced)`)
-	f.expireLease(func() {})
-	require.NoError(t, program.finishScript())
+	f.ExpireLease(func() {})
+	require.NoError(t, program.FinishScript())
 }

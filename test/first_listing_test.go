@@ -13,6 +13,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 const (
@@ -22,15 +23,15 @@ const (
 
 // startSlowListings returns a cluster whose largeDirectory is not listed yet, and whose store takes 1.2 s for each of
 // its 10 pages. listMarkers returns the key marker of each request for such a page so far.
-func startSlowListings(t *testing.T) (f *fixture, listMarkers func() []string) {
-	f = startPrivateCluster(t, devcluster.Config{
-		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, longLease...),
+func startSlowListings(t *testing.T) (f *e2e.Fixture, listMarkers func() []string) {
+	f = e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, e2e.LongLease...),
 		BaseLayer: simdata.Layer{Count: 1600 * largeEntryCount, SizeDivisor: 64},
 	})
 	var mutex sync.Mutex
 	var markers []string
-	proxy := f.startStoreProxy()
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+	proxy := f.StartStoreProxy()
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		query := request.URL.Query()
 		if query.Has("versions") && query.Has("delimiter") && query.Get("prefix") == largeDirectory {
 			mutex.Lock()
@@ -38,7 +39,7 @@ func startSlowListings(t *testing.T) (f *fixture, listMarkers func() []string) {
 			mutex.Unlock()
 			time.Sleep(1200 * time.Millisecond)
 		}
-		proxy.store.ServeHTTP(writer, request)
+		proxy.Store.ServeHTTP(writer, request)
 	})
 	return f, func() []string {
 		mutex.Lock()
@@ -49,7 +50,7 @@ func startSlowListings(t *testing.T) (f *fixture, listMarkers func() []string) {
 
 func TestFirstListingMayOutlastTheTimeout(t *testing.T) {
 	f, _ := startSlowListings(t)
-	host, err := f.cluster.AddHost(t.Context(), "--timeout=10s")
+	host, err := f.Cluster.AddHost(t.Context(), "--timeout=10s")
 	require.NoError(t, err)
 	entries, err := os.ReadDir(filepath.Join(host.MountPath, largeDirectory))
 	require.NoError(t, err)
@@ -62,13 +63,13 @@ func TestFirstListingContinuesAfterARestartOfItsGateway(t *testing.T) {
 	finished := make(chan error, 1)
 	go func() {
 		var err error
-		entries, err = os.ReadDir(filepath.Join(f.cluster.Hosts[0].MountPath, largeDirectory))
+		entries, err = os.ReadDir(filepath.Join(f.Cluster.Hosts[0].MountPath, largeDirectory))
 		finished <- err
 	}()
 	listDistinctMarkers := func() []string { return slices.Compact(slices.Sorted(slices.Values(listMarkers()))) }
-	require.Eventually(t, func() bool { return len(listDistinctMarkers()) >= 4 }, conditionTimeout, pollInterval)
+	require.Eventually(t, func() bool { return len(listDistinctMarkers()) >= 4 }, e2e.ConditionTimeout, e2e.PollInterval)
 	secondMarker, requestCount := listDistinctMarkers()[1], len(listMarkers())
-	f.restartFirstGateway()
+	f.RestartFirstGateway()
 	require.NoError(t, <-finished)
 	require.Len(t, entries, largeEntryCount)
 	// A comparison with the bucket can follow, and starts at the first key.

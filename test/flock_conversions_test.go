@@ -11,34 +11,35 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 // upgradeWithLostReplies shares a flock on doc between two hosts. The script of the host with timeout runs upgrade,
 // whose suspend starts the loss of replies, and then afterwards. The result is that of the other host's exclusive lock, taken between the two.
-func upgradeWithLostReplies(t *testing.T, timeout, upgrade, afterwards string) (*fixture, error) {
+func upgradeWithLostReplies(t *testing.T, timeout, upgrade, afterwards string) (*e2e.Fixture, error) {
 	f, host := startHostWithTimeout(t, timeout)
-	f.importObject("doc", "base")
-	other := f.hosts[0].openFile("doc", os.O_RDWR)
+	f.ImportObject("doc", "base")
+	other := f.Hosts[0].OpenFile("doc", os.O_RDWR)
 	require.NoError(t, other.Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: true}))
-	script := f.startSuspendedScript(formatPython(fmt.Sprintf(`
+	script := f.StartSuspendedScript(e2e.FormatPython(fmt.Sprintf(`
 libc, descriptor = ctypes.CDLL(None), -1
 while descriptor < 0: descriptor = libc.open(b%q, os.O_RDWR)
-while libc.flock(descriptor, fcntl.LOCK_SH) < 0: pass`, filepath.Join(host.MountPath, f.directory, "doc")) + upgrade + `
+while libc.flock(descriptor, fcntl.LOCK_SH) < 0: pass`, filepath.Join(host.MountPath, f.Directory, "doc")) + upgrade + `
 open("returned", "w").close()
 while not os.path.exists("end"): time.sleep(0.1)` + afterwards))
-	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.cluster.Gateways))
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.Cluster.Gateways))
 	finished := make(chan error, 1)
-	go func() { finished <- script.finishScript() }()
-	f.waitForPath("returned")
+	go func() { finished <- script.FinishScript() }()
+	waitForPath(f, "returned")
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
 	time.Sleep(3 * time.Second)
 	require.NoError(t, other.Close())
-	other = f.hosts[0].openFile("doc", os.O_RDWR)
-	err := other.Lock(nonBlockingFlock)
-	f.importObject("doc", "object")
+	other = f.Hosts[0].OpenFile("doc", os.O_RDWR)
+	err := other.Lock(e2e.NonBlockingFlock)
+	f.ImportObject("doc", "object")
 	require.NoError(t, other.Close())
-	f.hosts[0].writeFile("end", "")
+	f.Hosts[0].MustWriteFile("end", "")
 	require.NoError(t, <-finished)
 	return f, err
 }
@@ -70,30 +71,30 @@ with open("content", "wb") as file: file.write(content.value if is_read else b"e
 		require.ErrorIs(t, err, syscall.EAGAIN)
 		expected = "error"
 	}
-	f.hosts[0].requireContent("content", expected)
+	f.Hosts[0].RequireContent("content", expected)
 }
 
 func TestUpgradeThatWaitsGivesUpItsSharedLockAndThenReadsTheNewestVersion(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{GatewayArgs: longLease})
-	f.importObject("doc", "base")
-	waiter, other := f.startProcess(0).openFile("doc", os.O_RDWR), f.hosts[1].openFile("doc", os.O_RDWR)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{GatewayArgs: e2e.LongLease})
+	f.ImportObject("doc", "base")
+	waiter, other := f.StartProcess(0).OpenFile("doc", os.O_RDWR), f.Hosts[1].OpenFile("doc", os.O_RDWR)
 	for _, file := range []*fileagent.File{waiter, other} {
 		require.NoError(t, file.Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: true}))
-		requireHandleContent(t, file, "base")
+		e2e.RequireHandleContent(t, file, "base")
 	}
 	granted := make(chan error, 1)
 	go func() { granted <- waiter.Lock(fileagent.Lock{Kind: fileagent.Flock}) }()
-	f.waitUntil(func() error { return other.Lock(nonBlockingFlock) })
-	f.importObject("doc", "object")
+	f.WaitUntil(func() error { return other.Lock(e2e.NonBlockingFlock) })
+	f.ImportObject("doc", "object")
 	require.NoError(t, other.Close())
 	require.NoError(t, <-granted)
-	requireHandleContent(t, waiter, "object")
+	e2e.RequireHandleContent(t, waiter, "object")
 }
 
 func TestConcurrentCallsOfOneOwnerLeaveNoLock(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{GatewayArgs: longLease})
-	f.hosts[0].writeFile("doc", "base")
-	f.runPython(`
+	f := e2e.StartPrivateCluster(t, devcluster.Config{GatewayArgs: e2e.LongLease})
+	f.Hosts[0].MustWriteFile("doc", "base")
+	f.RunPython(`
 import time
 from concurrent.futures import ThreadPoolExecutor
 own, other = (os.open(directory + "doc", os.O_RDWR) for directory in (local, remote))
@@ -110,5 +111,5 @@ with ThreadPoolExecutor(3) as pool:
         fcntl.flock(own, fcntl.LOCK_UN)
         if not (try_lock() or time.sleep(5) or try_lock()): result = b"held"
 write_file(local + "result", result)`)
-	f.hosts[0].requireContent("result", "released")
+	f.Hosts[0].RequireContent("result", "released")
 }

@@ -22,6 +22,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // omittedTimeSource maps the file named after the process, whose 8 bytes are the time that clock.Now omits.
@@ -64,20 +65,20 @@ func buildWithFreezableClock(t *testing.T) (binaryPath string, omitTime func(pid
 
 // The leader is also cut off, so that no peer tells it of its successor.
 func TestLeaderWhoseClockOmitsAPauseAnswersNoStaleRead(t *testing.T) {
-	skipOnExternalStore(t)
-	t.Parallel()
+	e2e.SkipOnExternalStore(t)
+	e2e.RunInParallel(t)
 	binaryPath, omitTime := buildWithFreezableClock(t)
-	config := devcluster.Config{Gateways: 3, Hosts: 1, Stores: 1, Binary: binaryPath, GatewayArgs: longLease}
+	config := devcluster.Config{Gateways: 3, Hosts: 1, Stores: 1, Binary: binaryPath, GatewayArgs: e2e.LongLease}
 	config.FaultInjection = true
-	f := newFixture(t, devclustertest.Start(t, config))
-	leaderIndex := int(f.getPlacements()[model.RootDirectory.Home()].Leader) - 1
-	leader := f.cluster.Gateways[leaderIndex]
-	f.hosts[0].runScript("echo -n old > ../doc")
-	f.waitForMeasuredFeed()
-	credentials, err := pki.LoadCredentials(f.cluster.Hosts[0].TLSDirectory)
+	f := e2e.NewFixture(t, devclustertest.Start(t, config))
+	leaderIndex := int(f.GetPlacements()[model.RootDirectory.Home()].Leader) - 1
+	leader := f.Cluster.Gateways[leaderIndex]
+	f.Hosts[0].RunScript("echo -n old > ../doc")
+	f.WaitForMeasuredFeed()
+	credentials, err := pki.LoadCredentials(f.Cluster.Hosts[0].TLSDirectory)
 	require.NoError(t, err)
 	dialLeader := func() *rpc.Conn {
-		conn, err := rpc.Dial(t.Context(), f.cluster.Info.GetGatewayAddresses()[leaderIndex], credentials, rpc.NewMux())
+		conn, err := rpc.Dial(t.Context(), f.Cluster.Info.GetGatewayAddresses()[leaderIndex], credentials, rpc.NewMux())
 		require.NoError(t, err)
 		t.Cleanup(conn.Close)
 		return conn
@@ -97,10 +98,10 @@ func TestLeaderWhoseClockOmitsAPauseAnswersNoStaleRead(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, len("old"), size)
 
-	require.NoError(t, leader.SetBlockedPeers(t.Context(), f.cluster.Gateways, f.cluster.Gateways))
+	require.NoError(t, leader.SetBlockedPeers(t.Context(), f.Cluster.Gateways, f.Cluster.Gateways))
 	leader.Pause()
 	pauseTime := time.Now()
-	f.hosts[0].runScript("echo -n newer > ../doc")
+	f.Hosts[0].RunScript("echo -n newer > ../doc")
 	omitTime(leader.PID(), time.Since(pauseTime))
 	leader.Resume()
 	violations := make(chan error, 2)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestSyncFailsOnlyForAnUnlockedEditOfAnotherHandle(t *testing.T) {
@@ -29,12 +30,12 @@ func TestSyncFailsOnlyForAnUnlockedEditOfAnotherHandle(t *testing.T) {
 		"saved edit":              {"0", edit + `; os.fsync(writer)`, false, "aXc", "aXc"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
+			f := e2e.UseSharedCluster(t)
 			syncCall := `os.fsync(os.open(local + "doc", os.O_RDONLY))`
 			if variant.fails {
 				syncCall = "require_eio(lambda: " + syncCall + ")"
 			}
-			f.runPython(`
+			f.RunPython(`
 def run_writer():
     writer = os.open(local + "doc", os.O_RDWR | ` + variant.flags + `)
     ` + variant.change + `
@@ -53,47 +54,47 @@ try:
 finally:
     os.write(synced[1], b"x")
 join_processes([writer_id])`)
-			f.waitForTree(tree{"doc": variant.final, "lock": ""})
+			f.WaitForTree(e2e.Tree{"doc": variant.final, "lock": ""})
 		})
 	}
 }
 
 func TestSyncWithOwnChangesSucceedsBesideAnUnlockedEdit(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].writeFile("doc", "abc")
-	other := f.startProcess(0).startWrite("doc", os.O_WRONLY, "O")
-	require.NoError(t, f.hosts[0].startWrite("doc", os.O_WRONLY, "SS").Sync())
-	f.hosts[1].requireContent("doc", "SSc")
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].MustWriteFile("doc", "abc")
+	other := f.StartProcess(0).StartWrite("doc", os.O_WRONLY, "O")
+	require.NoError(t, f.Hosts[0].StartWrite("doc", os.O_WRONLY, "SS").Sync())
+	f.Hosts[1].RequireContent("doc", "SSc")
 	require.ErrorIs(t, other.Close(), syscall.EIO)
-	f.waitForTree(tree{"doc": "SSc", "doc.conflict": "Obc"})
+	f.WaitForTree(e2e.Tree{"doc": "SSc", "doc.conflict": "Obc"})
 }
 
 func TestSyncOfAnotherHandleSurvivesTheCrashOfItsHost(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{})
-	large := generateContent(1, 9<<20)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{})
+	large := e2e.GenerateContent(1, 9<<20)
 	for _, name := range []string{"edited", "rewritten", "large", "moved", "saved", "unsynced"} {
-		f.hosts[0].writeFile(name, "base")
+		f.Hosts[0].MustWriteFile(name, "base")
 	}
-	writer, syncer := f.startProcess(0), f.startProcess(0)
-	syncFile := func(name string) error { return syncer.openFile(name, os.O_RDONLY).Sync() }
+	writer, syncer := f.StartProcess(0), f.StartProcess(0)
+	syncFile := func(name string) error { return syncer.OpenFile(name, os.O_RDONLY).Sync() }
 
-	edited := writer.startWrite("edited", os.O_WRONLY, "1")
+	edited := writer.StartWrite("edited", os.O_WRONLY, "1")
 	require.ErrorIs(t, syncFile("edited"), syscall.EIO)
 	require.NoError(t, edited.WriteAll([]byte("2")))
 	require.ErrorIs(t, syncFile("edited"), syscall.EIO)
 	require.NoError(t, edited.WriteAll([]byte("3")))
-	writer.startWrite("rewritten", rewriteFlags, "half")
-	writer.startWrite("large", rewriteFlags, large)
-	writer.startWrite("moved", rewriteFlags, "before the rename")
-	saved := writer.startWrite("saved", rewriteFlags, "half")
-	writer.startWrite("unsynced", rewriteFlags, "lost")
+	writer.StartWrite("rewritten", rewriteFlags, "half")
+	writer.StartWrite("large", rewriteFlags, large)
+	writer.StartWrite("moved", rewriteFlags, "before the rename")
+	saved := writer.StartWrite("saved", rewriteFlags, "half")
+	writer.StartWrite("unsynced", rewriteFlags, "lost")
 	require.NoError(t, errors.Join(syncFile("rewritten"), syncFile("large"), syncFile("moved"), syncFile("saved")))
 	require.NoError(t, errors.Join(saved.WriteAll([]byte(" and half")), saved.Close(), syncer.Rename("moved", "target")))
-	f.hosts[1].requireContent("rewritten", "base")
+	f.Hosts[1].RequireContent("rewritten", "base")
 
-	f.cluster.Hosts[0].Kill()
-	f.hosts = f.hosts[1:]
-	f.waitForTree(tree{
+	f.Cluster.Hosts[0].Kill()
+	f.Hosts = f.Hosts[1:]
+	f.WaitForTree(e2e.Tree{
 		"edited": "base", "edited.conflict": "12se", "rewritten": "base", "rewritten.conflict": "half",
 		"large": "base", "large.conflict": large, "target": "base", "moved.conflict": "before the rename",
 		"saved": "half and half", "unsynced": "base",
@@ -101,26 +102,26 @@ func TestSyncOfAnotherHandleSurvivesTheCrashOfItsHost(t *testing.T) {
 }
 
 func TestFenceKeepsOnlyWhatASyncHasMadeDurable(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{})
-	f.hosts[0].writeFile("claim", "base")
-	claim := f.startProcess(0).openFile("claim", os.O_RDWR)
-	require.NoError(t, errors.Join(claim.Lock(exclusiveFlock), claim.WriteAll([]byte("D"))))
-	require.NoError(t, f.hosts[0].openFile("claim", os.O_RDONLY).Sync())
+	f := e2e.StartPrivateCluster(t, devcluster.Config{})
+	f.Hosts[0].MustWriteFile("claim", "base")
+	claim := f.StartProcess(0).OpenFile("claim", os.O_RDWR)
+	require.NoError(t, errors.Join(claim.Lock(e2e.ExclusiveFlock), claim.WriteAll([]byte("D"))))
+	require.NoError(t, f.Hosts[0].OpenFile("claim", os.O_RDONLY).Sync())
 	require.NoError(t, claim.WriteAll([]byte("STALE")))
 
-	f.cluster.Hosts[0].Pause()
-	successor := f.hosts[1].openFile("claim", os.O_RDWR)
-	require.NoError(t, errors.Join(successor.Lock(exclusiveFlock), successor.WriteAll([]byte("next"))))
+	f.Cluster.Hosts[0].Pause()
+	successor := f.Hosts[1].OpenFile("claim", os.O_RDWR)
+	require.NoError(t, errors.Join(successor.Lock(e2e.ExclusiveFlock), successor.WriteAll([]byte("next"))))
 	require.NoError(t, successor.Close())
-	f.cluster.Hosts[0].Resume()
+	f.Cluster.Hosts[0].Resume()
 	require.ErrorIs(t, claim.Close(), syscall.EIO)
-	f.waitForTree(tree{"claim": "next", "claim.conflict": "Dase"})
+	f.WaitForTree(e2e.Tree{"claim": "next", "claim.conflict": "Dase"})
 }
 
 // The end of the lease shows whether a gateway still has the durable writes.
 func TestDurableWritesThatEndInAnotherWayLeaveNoCopy(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{})
-	f.runPython(`
+	f := e2e.StartPrivateCluster(t, devcluster.Config{})
+	f.RunPython(`
 def write_durably(name):
     write_file(local + name, b"base")
     descriptor = os.open(local + name, os.O_RDWR | os.O_TRUNC)
@@ -142,14 +143,14 @@ for descriptor in (removed, truncated):
 with open(remote + "truncated") as file:
     fcntl.flock(file, fcntl.LOCK_EX)
 os.waitpid(start_process(write_and_die), 0)`)
-	f.hosts[0].writeFile("marker", "base")
-	f.hosts[0].startWrite("marker", rewriteFlags, "durable")
-	require.NoError(t, f.hosts[0].openFile("marker", os.O_RDONLY).Sync())
-	f.waitForTree(tree{"truncated": "new", "killed": "base", "killed.conflict": "killed", "marker": "base"})
+	f.Hosts[0].MustWriteFile("marker", "base")
+	f.Hosts[0].StartWrite("marker", rewriteFlags, "durable")
+	require.NoError(t, f.Hosts[0].OpenFile("marker", os.O_RDONLY).Sync())
+	f.WaitForTree(e2e.Tree{"truncated": "new", "killed": "base", "killed.conflict": "killed", "marker": "base"})
 
-	f.cluster.Hosts[0].Kill()
-	f.hosts = f.hosts[1:]
-	f.waitForTree(tree{
+	f.Cluster.Hosts[0].Kill()
+	f.Hosts = f.Hosts[1:]
+	f.WaitForTree(e2e.Tree{
 		"truncated": "new", "killed": "base", "killed.conflict": "killed",
 		"marker": "base", "marker.conflict": "durable",
 	})

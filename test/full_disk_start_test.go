@@ -10,22 +10,23 @@ import (
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // fillDisk writes the file name in the data directory of the first gateway until its tmpfs is full.
-func (f *fixture) fillDisk(name string) {
-	require.ErrorIs(f.t, os.WriteFile(filepath.Join(f.cluster.Gateways[0].DataDirectory, name), make([]byte, 128<<20), 0o600), unix.ENOSPC)
+func fillDisk(f *e2e.Fixture, name string) {
+	require.ErrorIs(f.T, os.WriteFile(filepath.Join(f.Cluster.Gateways[0].DataDirectory, name), make([]byte, 128<<20), 0o600), unix.ENOSPC)
 }
 
 // restartOnFullDisk returns a cluster whose one gateway has started on a full tmpfs.
-func restartOnFullDisk(t *testing.T) *fixture {
+func restartOnFullDisk(t *testing.T) *e2e.Fixture {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can mount a tmpfs")
 	}
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: longLease})
-	f.hosts[0].writeFile("document", "saved")
-	f.waitForObject("document", "saved")
-	gateway, original := f.cluster.Gateways[0], os.DirFS(f.cluster.Gateways[0].DataDirectory+".original")
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[0].MustWriteFile("document", "saved")
+	f.WaitForObject("document", "saved")
+	gateway, original := f.Cluster.Gateways[0], os.DirFS(f.Cluster.Gateways[0].DataDirectory+".original")
 	gateway.Stop()
 	require.NoError(t, os.Rename(gateway.DataDirectory, gateway.DataDirectory+".original"))
 	require.NoError(t, os.Mkdir(gateway.DataDirectory, 0o700))
@@ -35,7 +36,7 @@ func restartOnFullDisk(t *testing.T) *fixture {
 		require.NoError(t, unix.Unmount(gateway.DataDirectory, unix.MNT_DETACH))
 	})
 	require.NoError(t, os.CopyFS(gateway.DataDirectory, original))
-	f.fillDisk("filler")
+	fillDisk(f, "filler")
 	require.NoError(t, gateway.Restart(t.Context()))
 	return f
 }
@@ -44,21 +45,21 @@ func restartOnFullDisk(t *testing.T) *fixture {
 func TestGatewayStartsRepeatedlyOnFullDisk(t *testing.T) {
 	f := restartOnFullDisk(t)
 	for index := range 6 {
-		f.waitForClusterProblem("is full")
-		f.cluster.Gateways[0].Kill()
-		f.fillDisk(fmt.Sprint("filler-", index))
-		require.NoError(t, f.cluster.Gateways[0].Restart(t.Context()))
+		f.WaitForClusterProblem("is full")
+		f.Cluster.Gateways[0].Kill()
+		fillDisk(f, fmt.Sprint("filler-", index))
+		require.NoError(t, f.Cluster.Gateways[0].Restart(t.Context()))
 	}
-	f.waitForTree(tree{"document": "saved"})
+	f.WaitForTree(e2e.Tree{"document": "saved"})
 }
 
 func TestGatewayStartsOnFullDisk(t *testing.T) {
 	f := restartOnFullDisk(t)
-	gateway := f.cluster.Gateways[0]
-	f.waitForTree(tree{"document": "saved"})
-	f.waitForClusterProblem("is full")
+	gateway := f.Cluster.Gateways[0]
+	f.WaitForTree(e2e.Tree{"document": "saved"})
+	f.WaitForClusterProblem("is full")
 	require.NoError(t, os.Remove(filepath.Join(gateway.DataDirectory, "filler")))
-	f.waitUntil(func() error {
+	f.WaitUntil(func() error {
 		ballast, err := os.Stat(filepath.Join(gateway.DataDirectory, "ballast"))
 		if err == nil && ballast.Size() != 4<<20 {
 			return fmt.Errorf("the ballast file has %d bytes, expected 4 MiB", ballast.Size())

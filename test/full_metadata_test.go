@@ -3,18 +3,20 @@ package test
 import (
 	"strings"
 	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestObjectWithFullMetadataKeepsItsPermissionsInANewCluster(t *testing.T) {
-	f := startClusterWithUnlistedDirectory(t)
+	f := e2e.StartClusterWithUnlistedDirectory(t)
 	notes := map[string]string{"notes": strings.Repeat("n", 2030)}
-	f.putObjectWithUserMetadata("old/moved", "first", privateFileMetadata)
-	f.putObjectWithUserMetadata("old/moved", "second", notes)
-	f.putObjectWithUserMetadata("changed", "body", notes)
-	f.waitForQueuedEvents(0)
-	f.hosts = []*process{f.startProcess(0)}
-	f.hosts[0].runScript("chown 1001:1001 changed; chmod 600 changed; mv old new")
-	f.runTool("drain")
-	f.startSuccessorCluster()
-	f.requirePermissions(map[string]string{"new/moved": "1001:1001 600", "changed": "1001:1001 600"})
+	f.PutObjectWithUserMetadata("old/moved", "first", e2e.PrivateFileMetadata)
+	f.PutObjectWithUserMetadata("old/moved", "second", notes)
+	f.PutObjectWithUserMetadata("changed", "body", notes)
+	f.WaitForQueuedEvents(0)
+	f.Hosts = []*e2e.Process{f.StartProcess(0)}
+	f.Hosts[0].RunScript("chown 1001:1001 changed; chmod 600 changed; mv old new")
+	f.RunTool("drain")
+	f.StartSuccessorCluster()
+	f.RequirePermissions(map[string]string{"new/moved": "1001:1001 600", "changed": "1001:1001 600"})
 }

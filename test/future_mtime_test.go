@@ -1,9 +1,13 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 func TestEditAdvancesAFutureModifyTimeByTheElapsedSeconds(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 write_file(local + "doc", b"open")
 future_time = int(time.time()) + 3600
 os.utime(local + "doc", (future_time, future_time))

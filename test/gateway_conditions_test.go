@@ -17,53 +17,54 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestRepairAvoidsGatewayWithFullDisk(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 5, Hosts: 1, Stores: 1, GatewayArgs: []string{"--replicas=3", "--repair-delay=5s"}})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 5, Hosts: 1, Stores: 1, GatewayArgs: []string{"--replicas=3", "--repair-delay=5s"}})
 	const fullIndex, lostIndex = 3, 4
-	before := f.waitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy })
-	require.NoError(t, f.cluster.Gateways[fullIndex].SetDiskFault(disk.Faults{Full: true, AllocatedSuffix: ".log"}))
-	f.waitForClusterProblem("is full")
-	f.cluster.Gateways[lostIndex].Kill()
+	before := f.WaitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy })
+	require.NoError(t, f.Cluster.Gateways[fullIndex].SetDiskFault(disk.Faults{Full: true, AllocatedSuffix: ".log"}))
+	f.WaitForClusterProblem("is full")
+	f.Cluster.Gateways[lostIndex].Kill()
 	// A shard that has a replica on the lost gateway has two others, so a gateway with space can take it.
-	f.waitForClusterStatus(func(report *admin.Status) bool {
+	f.WaitForClusterStatus(func(report *admin.Status) bool {
 		return report.Nodes[lostIndex].ReplicaCount == 0 && report.Nodes[fullIndex].ReplicaCount <= before.Nodes[fullIndex].ReplicaCount
 	})
 }
 
 func TestStatusIsNotHealthyBesideAnImpairedGateway(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
-	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Deny, AccessKeys: []string{f.cluster.Gateways[2].AccessKey}}}})
-	f.waitForShardHandover(2)
-	f.setStoreFaults(control.Faults{})
-	report := f.waitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy })
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
+	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Deny, AccessKeys: []string{f.Cluster.Gateways[2].AccessKey}}}})
+	waitForShardHandover(f, 2)
+	f.SetStoreFaults(control.Faults{})
+	report := f.WaitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy })
 	require.False(t, slices.ContainsFunc(report.Nodes, func(node shard.NodeOverview) bool { return node.Health == "impaired" }), "%+v", report.Nodes)
 }
 
 func TestStatusNamesTheExpiredCertificateOfAGateway(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
-	gateway := f.cluster.Gateways[2]
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
+	gateway := f.Cluster.Gateways[2]
 	credentials, err := pki.LoadCredentials(gateway.TLSDirectory)
 	require.NoError(t, err)
-	expired, err := f.cluster.Authority.IssueBundle(credentials.Identity(), -time.Minute)
+	expired, err := f.Cluster.Authority.IssueBundle(credentials.Identity(), -time.Minute)
 	require.NoError(t, err)
 	require.NoError(t, expired.Save(gateway.TLSDirectory))
-	actions := strings.Join(f.waitForClusterProblem("certificate has expired").Actions, "\n")
+	actions := strings.Join(f.WaitForClusterProblem("certificate has expired").Actions, "\n")
 	require.Contains(t, actions, "certificate of gateway 3")
 	require.NotContains(t, actions, "Start gateway")
 }
 
 func TestReadOnlyTLSDirectoryGetsNoCertificate(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1})
-	gateway, tlsDirectory := f.cluster.Gateways[0], t.TempDir()
-	require.NoError(t, f.cluster.Authority.Save(gateway.TLSDirectory))
-	bundle, err := f.cluster.Authority.IssueBundle(pki.Identity{Role: pki.RoleHost, Name: "read-only"}, time.Hour)
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1})
+	gateway, tlsDirectory := f.Cluster.Gateways[0], t.TempDir()
+	require.NoError(t, f.Cluster.Authority.Save(gateway.TLSDirectory))
+	bundle, err := f.Cluster.Authority.IssueBundle(pki.Identity{Role: pki.RoleHost, Name: "read-only"}, time.Hour)
 	require.NoError(t, err)
 	require.NoError(t, bundle.Save(tlsDirectory))
 	renewCertificate := func() (string, error) {
-		output, err := exec.CommandContext(t.Context(), f.cluster.Config.Binary, "certificate", "renew", "--gateways", gateway.Address, "--tls-dir", tlsDirectory).CombinedOutput()
+		output, err := exec.CommandContext(t.Context(), f.Cluster.Config.Binary, "certificate", "renew", "--gateways", gateway.Address, "--tls-dir", tlsDirectory).CombinedOutput()
 		return string(output), err
 	}
 	listSerials := func() []string {
@@ -71,7 +72,7 @@ func TestReadOnlyTLSDirectoryGetsNoCertificate(t *testing.T) {
 			Name    string
 			Serials []string
 		}
-		require.NoError(t, json.Unmarshal([]byte(f.runTool("certificate", "list")), &holders))
+		require.NoError(t, json.Unmarshal([]byte(f.RunTool("certificate", "list")), &holders))
 		for _, holder := range holders {
 			if holder.Name == "read-only" {
 				return holder.Serials

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // guardedTable has the files index, other and table. update_table changes table on the other host, in its own process.
@@ -70,7 +72,7 @@ func TestLockOnAnotherFileAdvancesAHandleThatHasRead(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			useSharedCluster(t).runPython(guardedTable + `
+			e2e.UseSharedCluster(t).RunPython(guardedTable + `
 reader, writer = os.open(local + "table", os.O_RDONLY), os.open(local + "table", os.O_RDWR)
 require_equal([read_locked(reader), read_locked(writer)], [b"old."] * 2)
 ` + variant.update + `
@@ -83,7 +85,7 @@ require_equal(read_locked(writer), b"` + variant.writable + `")`)
 }
 
 func TestLockThatASaveCouldNotRecordGivesNoOldContent(t *testing.T) {
-	useSharedCluster(t).runPython(guardedTable + `
+	e2e.UseSharedCluster(t).RunPython(guardedTable + `
 names, size = [str(number) for number in range(65)], 300_000
 for name in names:
     write_file(remote + name, b"")
@@ -118,7 +120,7 @@ require_equal(os.read(ready[0], 99), b"!")`)
 }
 
 func TestLockAdvancesAReaderThatHasManyOtherLocks(t *testing.T) {
-	useSharedCluster(t).runPython(guardedTable + `
+	e2e.UseSharedCluster(t).RunPython(guardedTable + `
 for number in range(200):
     fcntl.flock(os.open(f"{local}{number}", os.O_RDWR | os.O_CREAT), fcntl.LOCK_SH)
 reader = os.open(local + "table", os.O_RDONLY)
@@ -128,7 +130,7 @@ for content in b"one.", b"two.", b"six.", b"ten.":
 }
 
 func TestInheritedLockGuardsAnEditAmongOtherDaemonsOfASubreaper(t *testing.T) {
-	useSharedCluster(t).runPython(guardedTable + `
+	e2e.UseSharedCluster(t).RunPython(guardedTable + `
 import ctypes
 PR_SET_CHILD_SUBREAPER = 36
 assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
@@ -147,7 +149,7 @@ for content in ("one.", "two."):
 }
 
 func TestLockOnAnotherFileAdvancesAReadOnlyMapping(t *testing.T) {
-	useSharedCluster(t).runPython(guardedTable + `
+	e2e.UseSharedCluster(t).RunPython(guardedTable + `
 mapping = mmap.mmap(os.open(local + "table", os.O_RDONLY), 0, prot=mmap.PROT_READ)
 require_equal(mapping[:], b"old.")
 update_table(b"NEW")
@@ -157,7 +159,7 @@ require_equal(mapping[:], b"NEW.")`)
 }
 
 func TestLockAdvancesOnlyTheReadOnlyHandlesThatItsProcessHas(t *testing.T) {
-	useSharedCluster(t).runPython(guardedTable + `
+	e2e.UseSharedCluster(t).RunPython(guardedTable + `
 def read_in_child():
     os.close(private)
     require_equal(read_locked(inherited), b"NEW.")
@@ -170,43 +172,43 @@ require_equal(os.pread(private, 9, 0), b"old.")`)
 }
 
 func TestLockOnAnotherFileAdvancesOnlyAnUnreadHandleAcrossAPut(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("table", "old")
-	lock := f.hosts[0].openFile("lock", os.O_RDWR|os.O_CREATE)
-	reader, writer := f.hosts[0].openFile("table", os.O_RDONLY), f.hosts[0].openFile("table", os.O_RDWR)
-	unread := f.hosts[0].openFile("table", os.O_RDWR)
-	requireHandleContent(t, reader, "old")
-	requireHandleContent(t, writer, "old")
-	f.importObject("table", "object")
-	require.NoError(t, lock.Lock(exclusiveFlock))
-	requireHandleContent(t, reader, "old")
-	requireHandleContent(t, writer, "old")
-	requireHandleContent(t, unread, "object")
-	require.NoError(t, errors.Join(writer.WriteRange(0, []byte("W")), lock.Unlock(exclusiveFlock)))
-	f.waitForTree(tree{"table": "object", "table.conflict": "Wld", "lock": ""})
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("table", "old")
+	lock := f.Hosts[0].OpenFile("lock", os.O_RDWR|os.O_CREATE)
+	reader, writer := f.Hosts[0].OpenFile("table", os.O_RDONLY), f.Hosts[0].OpenFile("table", os.O_RDWR)
+	unread := f.Hosts[0].OpenFile("table", os.O_RDWR)
+	e2e.RequireHandleContent(t, reader, "old")
+	e2e.RequireHandleContent(t, writer, "old")
+	f.ImportObject("table", "object")
+	require.NoError(t, lock.Lock(e2e.ExclusiveFlock))
+	e2e.RequireHandleContent(t, reader, "old")
+	e2e.RequireHandleContent(t, writer, "old")
+	e2e.RequireHandleContent(t, unread, "object")
+	require.NoError(t, errors.Join(writer.WriteRange(0, []byte("W")), lock.Unlock(e2e.ExclusiveFlock)))
+	f.WaitForTree(e2e.Tree{"table": "object", "table.conflict": "Wld", "lock": ""})
 }
 
 func TestCopyInPlaceDoesNotEndTheAdvancesUnderAnotherFilesLock(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].writeFile("table", "old")
-	lock := f.hosts[0].openFile("lock", os.O_RDWR|os.O_CREATE)
-	reader := f.hosts[0].openFile("table", os.O_RDONLY)
-	requireHandleContent(t, reader, "old")
-	f.hosts[1].runScript("printf N | flock lock dd of=table conv=notrunc status=none")
-	f.waitForObject("table", "Nld")
-	f.copyInPlace("table")
-	require.NoError(t, lock.Lock(exclusiveFlock))
-	requireHandleContent(t, reader, "Nld")
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].MustWriteFile("table", "old")
+	lock := f.Hosts[0].OpenFile("lock", os.O_RDWR|os.O_CREATE)
+	reader := f.Hosts[0].OpenFile("table", os.O_RDONLY)
+	e2e.RequireHandleContent(t, reader, "old")
+	f.Hosts[1].RunScript("printf N | flock lock dd of=table conv=notrunc status=none")
+	f.WaitForObject("table", "Nld")
+	f.CopyInPlace("table")
+	require.NoError(t, lock.Lock(e2e.ExclusiveFlock))
+	e2e.RequireHandleContent(t, reader, "Nld")
 }
 
 func TestLockOnAnotherFileDoesNotAdvanceARewrite(t *testing.T) {
-	f := useSharedCluster(t)
-	f.runPython(guardedTable + `
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(guardedTable + `
 write_file(local + "table", b"")
 rewriter = os.open(local + "table", os.O_RDWR | os.O_TRUNC)
 os.pwrite(rewriter, b"B", 2)
 update_table(b"A")
 require_equal(read_locked(rewriter), b"\0\0B")
 os.close(rewriter)`)
-	f.waitForTree(tree{"table": "A", "table.conflict": "\x00\x00B", "index": "", "other": ""})
+	f.WaitForTree(e2e.Tree{"table": "A", "table.conflict": "\x00\x00B", "index": "", "other": ""})
 }

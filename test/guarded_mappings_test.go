@@ -1,10 +1,14 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 // Beyond 32 read-only handles, the grant itself advances none. A mapped page needs no request that would.
 func TestLockOnAnotherFileAdvancesEachOfManyReadOnlyMappings(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 sizes = [3, 300_000] * 20
 for index, size in enumerate(sizes):
     write_file(remote + str(index), b"a" * size)
@@ -24,7 +28,7 @@ require_equal({mapping[:2] for mapping in mappings}, {b"ba"})`)
 
 // The kernel raises SIGBUS for a page beyond its size without a request, also if it has no page of the file.
 func TestLockOnAnotherFileExtendsAReadOnlyMappingWithoutPages(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 import ctypes
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
@@ -42,7 +46,7 @@ for name, size in ("small", 9000), ("large", 300_000):
 }
 
 func TestLockOnAnotherFileExtendsAWritableMapping(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 import ctypes
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p

@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 func TestUnlockOfAnotherFileSavesOnlyWritesThatItsLockCovers(t *testing.T) {
 	const lock, unlock = `fcntl.flock(lock, fcntl.LOCK_EX); `, `fcntl.flock(lock, fcntl.LOCK_UN); `
@@ -20,8 +24,8 @@ func TestUnlockOfAnotherFileSavesOnlyWritesThatItsLockCovers(t *testing.T) {
 		"rewrite after its first save": {"os.O_TRUNC", write + `os.fsync(doc); ` + lock + write + unlock, "BB"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.runPython(`
+			f := e2e.UseSharedCluster(t)
+			f.RunPython(`
 write_file(local + "doc", b"AAA")
 lock, outer = (os.open(local + name, os.O_RDWR | os.O_CREAT) for name in ("lock", "outer"))
 doc = os.open(local + "doc", os.O_WRONLY | ` + variant.flags + `)
@@ -30,13 +34,13 @@ fcntl.flock(os.open(remote + "lock", os.O_RDONLY), fcntl.LOCK_EX)
 require_equal(read_file(remote + "doc"), b"` + variant.expected + `")
 os.write(doc, b"B")
 os.close(doc)`)
-			f.waitForTree(tree{"doc": "BBB", "lock": "", "outer": ""})
+			f.WaitForTree(e2e.Tree{"doc": "BBB", "lock": "", "outer": ""})
 		})
 	}
 }
 
 func TestUnlockOfAnotherFileSavesAnEditButNotATruncatingOpen(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 for name in ("opened", "truncated"):
     write_file(local + name, b"pay claim 17")
 lock = os.open(local + "lock", os.O_RDWR | os.O_CREAT)
@@ -48,7 +52,7 @@ require_equal([read_file(remote + name) for name in ("opened", "truncated")], [b
 }
 
 func TestUnlockOfTheFileItselfSavesARewrite(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 write_file(local + "doc", b"AAA")
 lock = os.open(local + "doc", os.O_RDONLY)
 doc = os.open(local + "doc", os.O_WRONLY | os.O_TRUNC)
@@ -64,8 +68,8 @@ func TestUnlockEndsTheTruncationOfAFileThatWasAlreadyEmpty(t *testing.T) {
 		"its own lock": {"queue", ""}, "another lock": {"lock", ""}, "after a write": {"queue", "X"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.runPython(`
+			f := e2e.UseSharedCluster(t)
+			f.RunPython(`
 def run_locked(directory, change):
     lock = os.open(directory + "` + variant.lockName + `", os.O_RDWR)
     fcntl.lockf(lock, fcntl.LOCK_EX)
@@ -78,7 +82,7 @@ queue = os.open(local + "queue", os.O_RDWR)
 run_locked(local, lambda: (os.write(queue, b"` + variant.written + `"), os.ftruncate(queue, 0)))
 run_locked(remote, lambda: write_file(remote + "queue", b"AAAA", 0))
 run_locked(local, lambda: os.pwrite(queue, b"B", 0))`)
-			f.waitForTree(tree{"queue": "BAAA", "lock": ""})
+			f.WaitForTree(e2e.Tree{"queue": "BAAA", "lock": ""})
 		})
 	}
 }

@@ -15,58 +15,52 @@ import (
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// addSecondMount mounts the bucket again with the certificate of host 0, and returns the test's directory there.
-func (f *fixture) addSecondMount() (mount *devcluster.Process, directory string) {
-	mount, err := f.cluster.AddHost(f.t.Context(), "--tls-dir", f.cluster.Hosts[0].TLSDirectory)
-	require.NoError(f.t, err)
-	return mount, f.startProcessOnMount(mount.MountPath).directory
-}
-
 // takeLock waits until host 1 holds the lock of name, and saves the document that it guards.
-func (f *fixture) takeLock(name string) {
-	f.hosts[1].runScript("flock " + name + ".lock sh -c 'printf successor > " + name + "'")
+func takeLock(f *e2e.Fixture, name string) {
+	f.Hosts[1].RunScript("flock " + name + ".lock sh -c 'printf successor > " + name + "'")
 }
 
 func TestExpiredHolderIsFencedOnAllMountsOfItsHost(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
-	_, secondDirectory := f.addSecondMount()
-	holder, bystander, first := f.startProcess(0), f.startProcess(0), f.cluster.Hosts[0]
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	_, secondDirectory := f.AddSecondMount()
+	holder, bystander, first := f.StartProcess(0), f.StartProcess(0), f.Cluster.Hosts[0]
 	document := filepath.Join(secondDirectory, "doc")
-	lock := holder.openFile("doc.lock", os.O_RDWR|os.O_CREATE)
-	require.NoError(t, errors.Join(lock.Sync(), lock.Lock(exclusiveFlock)))
-	holder.writeFile(document, "holder")
-	unsaved := holder.startWrite(document, os.O_WRONLY, "STALE")
+	lock := holder.OpenFile("doc.lock", os.O_RDWR|os.O_CREATE)
+	require.NoError(t, errors.Join(lock.Sync(), lock.Lock(e2e.ExclusiveFlock)))
+	holder.MustWriteFile(document, "holder")
+	unsaved := holder.StartWrite(document, os.O_WRONLY, "STALE")
 
 	first.Pause()
-	f.takeLock("doc")
-	bystander.writeFile(filepath.Join(secondDirectory, "unrelated"), "bystander")
+	takeLock(f, "doc")
+	bystander.MustWriteFile(filepath.Join(secondDirectory, "unrelated"), "bystander")
 	result := make(chan error, 1)
 	go func() { result <- holder.Unlink(document) }()
 	first.Resume()
 	require.ErrorIs(t, <-result, syscall.EIO)
-	f.waitUntil(func() error { return bystander.WriteFile("after", []byte("new lease")) })
+	f.WaitUntil(func() error { return bystander.WriteFile("after", []byte("new lease")) })
 	require.ErrorIs(t, unsaved.Close(), syscall.EIO)
 	require.ErrorIs(t, holder.WriteFile(document, []byte("STALE")), syscall.EIO)
-	f.hosts[1].requireContent("doc", "successor")
+	f.Hosts[1].RequireContent("doc", "successor")
 	_ = lock.Close()
-	f.waitUntil(func() error { return holder.WriteFile(document, []byte("closed")) })
+	f.WaitUntil(func() error { return holder.WriteFile(document, []byte("closed")) })
 
-	lock = holder.openFile("doc.lock", os.O_RDWR)
-	require.NoError(t, lock.Lock(exclusiveFlock))
+	lock = holder.OpenFile("doc.lock", os.O_RDWR)
+	require.NoError(t, lock.Lock(e2e.ExclusiveFlock))
 	first.Kill()
-	f.takeLock("doc")
+	takeLock(f, "doc")
 	require.ErrorIs(t, holder.WriteFile(document, []byte("STALE")), syscall.EIO)
 	_ = lock.Close() // The first mount cannot answer.
-	require.NoError(t, holder.openFile(document+".lock", os.O_RDWR).Lock(exclusiveFlock))
-	holder.writeFile(document, "locked again")
+	require.NoError(t, holder.OpenFile(document+".lock", os.O_RDWR).Lock(e2e.ExclusiveFlock))
+	holder.MustWriteFile(document, "locked again")
 }
 
 func TestExpiredHoldersThatProcHidesAreFenced(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
 	scripts := map[string]string{
-		"main-thread-exited": formatPython(`
+		"main-thread-exited": e2e.FormatPython(`
 def update_document():
     fcntl.flock(os.open("main-thread-exited.lock", os.O_RDWR), fcntl.LOCK_EX)
     suspend()
@@ -76,49 +70,49 @@ def update_document():
 threading.Thread(target=update_document).start()
 ctypes.CDLL(None).pthread_exit(None)`),
 		"adopter-has-locked": `export job='exec 9< $name.lock; flock 9; (bash -c "suspend; cp stale $name; echo \$? > $signals/status" 9>&- &)
-				until [ -s $signals/status ]; do sleep 0.1; done; exit $(< $signals/status)'; ` + formatPython(`
+				until [ -s $signals/status ]; do sleep 0.1; done; exit $(< $signals/status)'; ` + e2e.FormatPython(`
 PR_SET_CHILD_SUBREAPER = 36
 assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
 with open("stale") as file:
     fcntl.flock(file, fcntl.LOCK_SH)
 sys.exit(subprocess.run(["bash", "-c", os.environ["job"]]).returncode)`),
 	}
-	f.hosts[1].writeFile("stale", "stale")
-	suspended := map[string]*suspendedScript{}
+	f.Hosts[1].MustWriteFile("stale", "stale")
+	suspended := map[string]*e2e.SuspendedScript{}
 	for name, script := range scripts {
-		f.hosts[1].writeFile(name+".lock", "base")
-		suspended[name] = f.startSuspendedScript("export name=" + name + "; " + script)
+		f.Hosts[1].MustWriteFile(name+".lock", "base")
+		suspended[name] = f.StartSuspendedScript("export name=" + name + "; " + script)
 	}
-	f.cluster.Hosts[0].Pause()
+	f.Cluster.Hosts[0].Pause()
 	for name := range scripts {
-		f.takeLock(name)
+		takeLock(f, name)
 	}
-	f.cluster.Hosts[0].Resume()
-	f.waitUntil(func() error { return f.hosts[0].WriteFile("after", []byte("new lease")) })
+	f.Cluster.Hosts[0].Resume()
+	f.WaitUntil(func() error { return f.Hosts[0].WriteFile("after", []byte("new lease")) })
 	for name, script := range suspended {
-		t.Run(name, func(t *testing.T) { require.ErrorContains(t, script.finishScript(), "Input/output error") })
-		f.hosts[1].requireContent(name, "successor")
+		t.Run(name, func(t *testing.T) { require.ErrorContains(t, script.FinishScript(), "Input/output error") })
+		f.Hosts[1].RequireContent(name, "successor")
 	}
 }
 
 func TestRestartedMountFencesHolderOfBindMountAfterLazyUnmount(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
-	mount, directory := f.cluster.Hosts[0], f.hosts[0].directory
-	f.hosts[0].writeFile("doc", "base")
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
+	mount, directory := f.Cluster.Hosts[0], f.Hosts[0].Directory
+	f.Hosts[0].MustWriteFile("doc", "base")
 
 	// An earlier mount of the directory ends after its successor has started.
-	earlier, err := f.cluster.AddHost(t.Context(), "--tls-dir", mount.TLSDirectory)
+	earlier, err := f.Cluster.AddHost(t.Context(), "--tls-dir", mount.TLSDirectory)
 	require.NoError(t, err)
 	mount.Stop()
 	earlier.Stop()
 	earlier.Args[slices.Index(earlier.Args, earlier.MountPath)], earlier.MountPath = mount.MountPath, mount.MountPath
 	require.NoError(t, earlier.Restart(t.Context()))
-	user := f.startProcess(0)
+	user := f.StartProcess(0)
 	require.NoError(t, mount.Restart(t.Context())) // This detaches earlier, which user keeps busy.
-	bystander := f.startProcess(0)
+	bystander := f.StartProcess(0)
 	user.Stop()
-	f.waitUntil(func() error {
+	f.WaitUntil(func() error {
 		if earlier.IsRunning() {
 			return errors.New("the detached mount is running")
 		}
@@ -128,23 +122,23 @@ func TestRestartedMountFencesHolderOfBindMountAfterLazyUnmount(t *testing.T) {
 	bound := t.TempDir()
 	require.NoError(t, unix.Mount(directory, bound, "", unix.MS_BIND, ""))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(bound, unix.MNT_DETACH)) })
-	holders := map[string]*process{directory + "/direct.lock": f.startProcess(0), bound + "/bound.lock": f.startProcess(0)}
+	holders := map[string]*e2e.Process{directory + "/direct.lock": f.StartProcess(0), bound + "/bound.lock": f.StartProcess(0)}
 	for path, holder := range holders {
-		require.NoError(t, holder.openFile(path, os.O_RDWR|os.O_CREATE).Lock(exclusiveFlock))
+		require.NoError(t, holder.OpenFile(path, os.O_RDWR|os.O_CREATE).Lock(e2e.ExclusiveFlock))
 	}
 	require.NoError(t, mount.Restart(t.Context()))
 	for path, holder := range holders {
 		require.ErrorIs(t, holder.WriteFile(directory+"/doc", []byte("stale")), syscall.EIO, path)
 	}
-	bystander.writeFile(directory+"/doc", "bystander")
+	bystander.MustWriteFile(directory+"/doc", "bystander")
 }
 
 func TestMountInOtherPIDNamespaceRefusesUnidentifiedCallers(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
-	f.hosts[0].writeFile("doc", "base")
-	mount, directory := f.cluster.Hosts[0], t.TempDir()
-	arguments := slices.Concat([]string{"--pid", "--fork", "--kill-child", f.cluster.Config.Binary}, mount.Args, []string{"--debug-listen="})
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
+	f.Hosts[0].MustWriteFile("doc", "base")
+	mount, directory := f.Cluster.Hosts[0], t.TempDir()
+	arguments := slices.Concat([]string{"--pid", "--fork", "--kill-child", f.Cluster.Config.Binary}, mount.Args, []string{"--debug-listen="})
 	arguments[slices.Index(arguments, mount.MountPath)] = directory
 	startMount := func(options ...string) (command *exec.Cmd, readLog func() string) {
 		logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
@@ -159,7 +153,7 @@ func TestMountInOtherPIDNamespaceRefusesUnidentifiedCallers(t *testing.T) {
 		}
 	}
 	waitForLog := func(readLog func() string, expected string) {
-		f.waitUntil(func() error {
+		f.WaitUntil(func() error {
 			if log := readLog(); !strings.Contains(log, expected) {
 				return fmt.Errorf("the log is %q, expected %q in it", log, expected)
 			}
@@ -169,12 +163,12 @@ func TestMountInOtherPIDNamespaceRefusesUnidentifiedCallers(t *testing.T) {
 
 	command, readLog := startMount("--mount-proc")
 	waitForLog(readLog, "mounted")
-	document := fmt.Sprintf("/proc/%d/root%s/%s/doc", command.Process.Pid, directory, f.directory)
-	require.ErrorIs(t, f.hosts[0].WriteFile(document, []byte("changed")), syscall.EPERM)
-	require.ErrorIs(t, f.hosts[0].Unlink(document), syscall.EPERM)
+	document := fmt.Sprintf("/proc/%d/root%s/%s/doc", command.Process.Pid, directory, f.Directory)
+	require.ErrorIs(t, f.Hosts[0].WriteFile(document, []byte("changed")), syscall.EPERM)
+	require.ErrorIs(t, f.Hosts[0].Unlink(document), syscall.EPERM)
 	waitForLog(readLog, "outside the mount's PID namespace")
 	require.NoError(t, command.Process.Kill())
-	f.hosts[0].requireContent("doc", "base")
+	f.Hosts[0].RequireContent("doc", "base")
 
 	_, readLog = startMount()
 	waitForLog(readLog, "/proc belongs to another PID namespace")

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // i386Definitions makes system calls of the i386 ABI, which needs no 32-bit C library.
@@ -21,21 +23,21 @@ call_i386 = ctypes.CFUNCTYPE(*[ctypes.c_int] * 5)(store_bytes(0, bytes.fromhex("
 `
 
 func TestAppendOfI386ProgramIsNotSplit(t *testing.T) {
-	skipUnlessRoot(t)
+	e2e.SkipUnlessRoot(t)
 	t.Run("write", func(t *testing.T) {
-		require.NoError(t, useSharedCluster(t).checkConcurrentAppends([]int{0, 0}, 2<<20, 6, i386Definitions+`
+		require.NoError(t, e2e.UseSharedCluster(t).CheckConcurrentAppends([]int{0, 0}, 2<<20, 6, i386Definitions+`
 def append_record(descriptor, letter):
     return call_i386(4, descriptor, store_bytes(4096, letter * (2 << 20)), 2 << 20)`))
 	})
 	t.Run("writev", func(t *testing.T) {
-		require.NoError(t, useSharedCluster(t).checkConcurrentAppends([]int{0, 0}, 12000, 100, i386Definitions+`
+		require.NoError(t, e2e.UseSharedCluster(t).CheckConcurrentAppends([]int{0, 0}, 12000, 100, i386Definitions+`
 def append_record(descriptor, letter):
     return call_i386(146, descriptor, store_bytes(8192, struct.pack("II", store_bytes(4096, letter * 20), 20) * 600), 600)`))
 	})
 }
 
 func TestOneI386ProgramWinsTheRenameOfADirectory(t *testing.T) {
-	startDistantCluster(t).raceDirectoryRenames(i386Definitions + `
+	raceDirectoryRenames(e2e.StartDistantCluster(t), i386Definitions+`
 def rename_directory(source, target):
     offset = 4096 if source.startswith(local) else 16384
     return call_i386(38, store_bytes(offset, source.encode() + b"\0"), store_bytes(offset + 4096, target.encode() + b"\0"), 0)`)

@@ -5,13 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-)
 
-// formatPython returns a command that runs program, which must not contain a single quote.
-func formatPython(program string) string {
-	return "python3 -B -c 'import ctypes, fcntl, mmap, os, signal, socket, subprocess, sys, threading, time\n" +
-		`def suspend(): subprocess.run(["bash", "-c", "suspend"], check=True)` + "\n" + program + "\n'"
-}
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 func TestPOSIXLockAdvancesDescriptorsOfOtherOpeners(t *testing.T) {
 	const increment = `
@@ -37,14 +33,14 @@ os.wait()
 increment(socket.recv_fds(right, 1, 1)[1][0], os.open("counter", os.O_WRONLY))`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.hosts[1].writeFile("counter", "0")
-			unrelated := f.hosts[0].openFile("counter", os.O_RDONLY)
-			script := f.startSuspendedScript(formatPython(increment + program))
-			f.hosts[1].writeFile("counter", "5")
-			require.NoError(t, script.finishScript())
-			f.hosts[1].requireContent("counter", "6")
-			requireHandleContent(t, unrelated, "0")
+			f := e2e.UseSharedCluster(t)
+			f.Hosts[1].MustWriteFile("counter", "0")
+			unrelated := f.Hosts[0].OpenFile("counter", os.O_RDONLY)
+			script := f.StartSuspendedScript(e2e.FormatPython(increment + program))
+			f.Hosts[1].MustWriteFile("counter", "5")
+			require.NoError(t, script.FinishScript())
+			f.Hosts[1].RequireContent("counter", "6")
+			e2e.RequireHandleContent(t, unrelated, "0")
 		})
 	}
 }

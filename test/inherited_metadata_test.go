@@ -4,7 +4,6 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -12,34 +11,17 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// emulateMinIOHeaders applies MinIO's rules: the signature collapses all white space, the limit of user
-// metadata includes the prefix of each name, and the headers have at most 8 KB.
-func (p *storeProxy) emulateMinIOHeaders() {
-	p.setHandler(func(writer http.ResponseWriter, request *http.Request) {
-		var headerBytes, userBytes int
-		for name, values := range request.Header {
-			values[0] = strings.Join(strings.Fields(values[0]), " ")
-			if headerBytes += len(name) + len(values[0]); strings.HasPrefix(name, "X-Amz-Meta-") {
-				userBytes += len(name) + len(values[0])
-			}
-		}
-		if headerBytes > 8<<10 || userBytes > 2<<10 {
-			writeStoreError(writer, http.StatusBadRequest, "MetadataTooLarge")
-		} else {
-			p.store.ServeHTTP(writer, request)
-		}
-	})
-}
-
 func TestObjectsWithUnusualHeadersAreExported(t *testing.T) {
-	f, proxy := startProxiedCluster(t)
-	proxy.emulateMinIOHeaders()
+	f, proxy := e2e.StartProxiedCluster(t)
+	proxy.EmulateMinIOHeaders()
 	values := map[string]string{"narrow-space": "10.15\u202fAM", "tab": "a\tb", "long": strings.Repeat("n", 1800)}
-	expected := tree{}
+	expected := e2e.Tree{}
 	for key, value := range values {
-		f.putObjectWithUserMetadata(key, "old", map[string]string{"note": value})
+		f.PutObjectWithUserMetadata(key, "old", map[string]string{"note": value})
 		expected[key] = "old"
 	}
 	tagsByKey := map[string][]types.Tag{}
@@ -47,67 +29,58 @@ func TestObjectsWithUnusualHeadersAreExported(t *testing.T) {
 		for index := range 10 {
 			tagsByKey[key] = append(tagsByKey[key], types.Tag{Key: aws.String(fmt.Sprint(index, strings.Repeat(text, 60))), Value: aws.String(strings.Repeat(text, 250))})
 		}
-		f.putObject(key, "old")
-		_, err := f.bucket.SDK.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{
-			Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key), Tagging: &types.Tagging{TagSet: tagsByKey[key]},
+		f.PutObject(key, "old")
+		_, err := f.Bucket.SDK.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{
+			Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), Tagging: &types.Tagging{TagSet: tagsByKey[key]},
 		})
 		require.NoError(t, err)
 		expected[key] = "old"
 	}
-	f.waitForTree(expected)
+	f.WaitForTree(expected)
 
 	for key := range expected {
-		f.hosts[0].writeFile(key, "new")
+		f.Hosts[0].MustWriteFile(key, "new")
 		expected[key] = "new"
 	}
-	f.waitForTree(expected)
-	f.runTool("sync", f.directory)
-	require.Equal(t, values["long"], f.headObject("long").Metadata["note"])
+	f.WaitForTree(expected)
+	f.RunTool("sync", f.Directory)
+	require.Equal(t, values["long"], f.HeadObject("long").Metadata["note"])
 	for key, tags := range tagsByKey {
-		output, err := f.bucket.SDK.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key)})
+		output, err := f.Bucket.SDK.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key)})
 		require.NoError(t, err)
 		require.ElementsMatch(t, tags, output.TagSet)
 	}
 }
 
 func TestMetadataThatEndsInANoBreakSpaceIsExported(t *testing.T) {
-	f, proxy := startProxiedCluster(t)
-	f.importObject("doc", "old")
-	proxy.addResponseHeader("doc", "X-Amz-Meta-Claimant", "Smith Ltd\u00a0") // The SDK's own signer trims that space.
-	f.hosts[0].writeFile("doc", "new")
-	f.waitForTree(tree{"doc": "new"})
-	require.Equal(t, "Smith Ltd", strings.TrimSpace(f.headObject("doc").Metadata["claimant"]))
-}
-
-func (p *storeProxy) addResponseHeader(key, name, value string) {
-	p.setHandler(func(writer http.ResponseWriter, request *http.Request) {
-		if isRequestTo(request, http.MethodHead, key) {
-			writer.Header().Set(name, value)
-		}
-		p.store.ServeHTTP(writer, request)
-	})
+	f, proxy := e2e.StartProxiedCluster(t)
+	f.ImportObject("doc", "old")
+	proxy.AddResponseHeader("doc", "X-Amz-Meta-Claimant", "Smith Ltd\u00a0") // The SDK's own signer trims that space.
+	f.Hosts[0].MustWriteFile("doc", "new")
+	f.WaitForTree(e2e.Tree{"doc": "new"})
+	require.Equal(t, "Smith Ltd", strings.TrimSpace(f.HeadObject("doc").Metadata["claimant"]))
 }
 
 func TestRenameOfRestoredObjectStaysReadable(t *testing.T) {
-	f, proxy := startProxiedCluster(t)
-	f.importObject("restored", "body")
-	proxy.addResponseHeader("restored", "X-Amz-Storage-Class", "GLACIER")
-	require.NoError(t, f.hosts[0].Rename("restored", "moved"))
-	f.runTool("sync", f.directory)
-	require.NotEqual(t, types.StorageClassGlacier, f.headObject("moved").StorageClass)
-	f.waitForTree(tree{"moved": "body"})
+	f, proxy := e2e.StartProxiedCluster(t)
+	f.ImportObject("restored", "body")
+	proxy.AddResponseHeader("restored", "X-Amz-Storage-Class", "GLACIER")
+	require.NoError(t, f.Hosts[0].Rename("restored", "moved"))
+	f.RunTool("sync", f.Directory)
+	require.NotEqual(t, types.StorageClassGlacier, f.HeadObject("moved").StorageClass)
+	f.WaitForTree(e2e.Tree{"moved": "body"})
 }
 
 func TestDigestOfOldBytesIsNotInherited(t *testing.T) {
-	f := useSharedCluster(t)
+	f := e2e.UseSharedCluster(t)
 	for _, key := range []string{"edited", "replaced", "renamed"} {
-		f.putObjectWithUserMetadata(key, "old", map[string]string{"md5chksum": "FJYD5sA1FjYqjaI/Yk25RQ==", "mtime": "1700000000.5", "adjuster": "17"})
+		f.PutObjectWithUserMetadata(key, "old", map[string]string{"md5chksum": "FJYD5sA1FjYqjaI/Yk25RQ==", "mtime": "1700000000.5", "adjuster": "17"})
 	}
-	f.waitForTree(tree{"edited": "old", "replaced": "old", "renamed": "old"})
-	f.hosts[0].runScript("printf n | dd of=edited conv=notrunc; printf new > new.tmp; mv new.tmp replaced; mv renamed moved")
-	f.waitForTree(tree{"edited": "nld", "replaced": "new", "moved": "old"})
+	f.WaitForTree(e2e.Tree{"edited": "old", "replaced": "old", "renamed": "old"})
+	f.Hosts[0].RunScript("printf n | dd of=edited conv=notrunc; printf new > new.tmp; mv new.tmp replaced; mv renamed moved")
+	f.WaitForTree(e2e.Tree{"edited": "nld", "replaced": "new", "moved": "old"})
 	for key, body := range map[string]string{"edited": "nld", "replaced": "new", "moved": "old"} {
-		metadata, digest := f.headObject(key).Metadata, md5.Sum([]byte(body))
+		metadata, digest := f.HeadObject(key).Metadata, md5.Sum([]byte(body))
 		require.Equal(t, "17", metadata["adjuster"], key)
 		require.Equal(t, base64.StdEncoding.EncodeToString(digest[:]), metadata["md5chksum"], key)
 		require.Equal(t, body == "old", metadata["mtime"] != "", key)

@@ -9,33 +9,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestTailFollowsAPutAndAnotherHostsRewrite(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("log", "first\n")
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("log", "first\n")
 	seen := filepath.Join(t.TempDir(), "seen")
-	tail := f.startSuspendedScript(`tail -F -s 0.05 --max-unchanged-stats=1 log > ` + seen + ` 2> /dev/null &
-		trap "kill $!" EXIT; ` + formatPython("suspend()"))
+	tail := f.StartSuspendedScript(`tail -F -s 0.05 --max-unchanged-stats=1 log > ` + seen + ` 2> /dev/null &
+		trap "kill $!" EXIT; ` + e2e.FormatPython("suspend()"))
 	waitForOutput := func(expected string) {
-		f.waitUntil(func() error {
+		f.WaitUntil(func() error {
 			content, _ := os.ReadFile(seen)
-			return compareContent(expected, content)
+			return e2e.CompareContent(expected, content)
 		})
 	}
 	waitForOutput("first\n")
-	f.putObject("log", "from a PUT\n")
+	f.PutObject("log", "from a PUT\n")
 	waitForOutput("first\nfrom a PUT\n")
-	f.hosts[1].runScript("echo appended >> log")
+	f.Hosts[1].RunScript("echo appended >> log")
 	waitForOutput("first\nfrom a PUT\nappended\n")
-	f.hosts[1].writeFile("log", "rewritten\n")
+	f.Hosts[1].MustWriteFile("log", "rewritten\n")
 	waitForOutput("first\nfrom a PUT\nappended\nrewritten\n")
-	require.NoError(t, tail.finishScript())
+	require.NoError(t, tail.FinishScript())
 }
 
 // nginx's open_file_cache keeps a descriptor while stat gives the same st_ino, and sends as many bytes as stat reports.
 func TestCachedDescriptorOfAWebServerIsReplaced(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 def serve_file():
     global cached
     current = os.stat(local + "doc")
@@ -57,7 +58,7 @@ assert max(numbers) < 1 << 53`)
 }
 
 func TestInodeNumberStaysWhileAHandleWritesOrHasLocked(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 def open_and_lock(path):
     descriptor = os.open(path, os.O_RDONLY)
     fcntl.lockf(descriptor, fcntl.LOCK_SH)
@@ -76,7 +77,7 @@ for name, open_keeper in ("written", lambda path: os.open(path, os.O_WRONLY)), (
 // SQLite defers the close of a connection only while it knows of a lock on the same st_ino. A read-only connection that
 // has not locked yet does not keep the number.
 func TestCloseOfAnIdleSQLiteConnectionKeepsTheLockOfAnother(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 import sqlite3, subprocess
 def run_on_other_host(statement):
     return subprocess.run(["sqlite3", remote + "db", statement], capture_output=True, text=True)
@@ -101,7 +102,7 @@ require_equal(run_on_other_host("SELECT * FROM claims").stdout.split(), ["1", "2
 
 // Java refuses a second lock of one virtual machine by st_ino, because the kernel would merge the two.
 func TestThreadDoesNotWaitForItsLockUnderAnotherInodeNumber(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 import signal
 signal.alarm(60)
 write_file(remote + "doc", b"first")
@@ -121,7 +122,7 @@ fcntl.lockf(newer, fcntl.LOCK_EX)`)
 }
 
 func TestJavaNeverHoldsOverlappingLocks(t *testing.T) {
-	f := useSharedCluster(t)
+	f := e2e.UseSharedCluster(t)
 	source := filepath.Join(t.TempDir(), "Locks.java")
 	require.NoError(t, os.WriteFile(source, []byte(`
 import java.nio.channels.*;
@@ -149,13 +150,13 @@ class Locks {
 		}
 	}
 }`), 0o644))
-	output := f.hosts[0].runScript(fmt.Sprintf("java %s $PWD %s", source, f.hosts[1].directory))
+	output := f.Hosts[0].RunScript(fmt.Sprintf("java %s $PWD %s", source, f.Hosts[1].Directory))
 	require.Equal(t, "granted\nrefused\ngranted\nrefused", output)
 }
 
 func TestInode32FitsNumbersAndCapacityInto32Bits(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, MountArgs: []string{"--inode32"}})
-	f.runPython(`
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, MountArgs: []string{"--inode32"}})
+	f.RunPython(`
 for index in range(40):
     os.mkdir(f"{remote}{index}")
     write_file(f"{remote}{index}/doc", b"old")

@@ -9,6 +9,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // ringDefinitions defines an io_uring that runs one request at a time.
@@ -59,18 +60,18 @@ func skipWithoutRings(t *testing.T) {
 
 func TestRingAdvancesTheFilePosition(t *testing.T) {
 	skipWithoutRings(t)
-	t.Run("default", func(t *testing.T) { checkRingPosition(useSharedCluster(t)) })
+	t.Run("default", func(t *testing.T) { checkRingPosition(e2e.UseSharedCluster(t)) })
 	t.Run("defect", func(t *testing.T) {
-		f := startPrivateCluster(t, devcluster.Config{
+		f := e2e.StartPrivateCluster(t, devcluster.Config{
 			Gateways: 1, Stores: 1, MountArgs: []string{"--emulate-ring-defect"},
 		})
 		checkRingPosition(f)
-		t.Log(f.cluster.Hosts[0].ReadLogTail(5)) // It says whether this kernel has the defect.
+		t.Log(f.Cluster.Hosts[0].ReadLogTail(5)) // It says whether this kernel has the defect.
 	})
 }
 
-func checkRingPosition(f *fixture) {
-	f.runPython(ringDefinitions + `
+func checkRingPosition(f *e2e.Fixture) {
+	f.RunPython(ringDefinitions + `
 before_ring = os.open(local + "early", os.O_WRONLY | os.O_CREAT)
 ring, pieces = Ring(), [os.urandom(length) for length in (6, 6, 500000, 2500000, 7)]
 for flags in (os.O_CREAT, os.O_TRUNC, os.O_TRUNC | os.O_DIRECT):
@@ -88,8 +89,8 @@ require_equal(read_file(local + "early"), b"abcd")`)
 
 func TestKilledWriterOfDirectDescriptorLeavesThePreviousRevision(t *testing.T) {
 	skipWithoutRings(t)
-	f := useSharedCluster(t)
-	f.runPython(ringDefinitions + `
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(ringDefinitions + `
 def overwrite_half(name, flags):
     ring = Ring()
     ring.open_direct(local + name, os.O_WRONLY | flags)
@@ -99,14 +100,14 @@ def overwrite_half(name, flags):
 for name, flags in (("overwritten", 0), ("truncated", os.O_TRUNC)):
     write_file(local + name, b"AAAA")
     os.waitpid(start_process(overwrite_half, name, flags), 0)`)
-	f.waitForTree(tree{"overwritten": "AAAA", "overwritten.conflict": "BBAA", "truncated": "AAAA", "truncated.conflict": "BB"})
+	f.WaitForTree(e2e.Tree{"overwritten": "AAAA", "overwritten.conflict": "BBAA", "truncated": "AAAA", "truncated.conflict": "BB"})
 }
 
 func TestKnownBugCloseOfDirectDescriptorReturnsBeforeItsSave(t *testing.T) {
 	skipWithoutRings(t)
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
-	f.hosts[0].writeFile("doc", "old")
-	script := f.startSuspendedScript(formatPython(ringDefinitions + `
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[0].MustWriteFile("doc", "old")
+	script := f.StartSuspendedScript(e2e.FormatPython(ringDefinitions + `
 ring = Ring()
 ring.open_direct("doc", os.O_WRONLY)
 ring.write_bytes(0, b"new", 0, is_direct=True)
@@ -114,10 +115,10 @@ os.chdir("/")
 del os.environ["PWD"]
 suspend()
 ring.close_direct()`))
-	host := f.cluster.Hosts[0]
-	require.NoError(t, errors.Join(host.SetBlockedPeers(t.Context(), f.cluster.Gateways, nil), script.finishScript()))
-	content, err := f.hosts[1].ReadFile("doc")
+	host := f.Cluster.Hosts[0]
+	require.NoError(t, errors.Join(host.SetBlockedPeers(t.Context(), f.Cluster.Gateways, nil), script.FinishScript()))
+	content, err := f.Hosts[1].ReadFile("doc")
 	require.NoError(t, errors.Join(err, host.SetBlockedPeers(t.Context(), nil, nil)))
-	devclustertest.ExpectViolation(t, "clients/02", compareContent("new", content))
-	f.waitForObject("doc", "new")
+	devclustertest.ExpectViolation(t, "clients/02", e2e.CompareContent("new", content))
+	f.WaitForObject("doc", "new")
 }

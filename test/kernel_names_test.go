@@ -2,15 +2,9 @@ package test
 
 import (
 	"testing"
-	"time"
 
-	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
-
-// startDistantCluster widens the windows between the requests of one system call.
-func startDistantCluster(t *testing.T) *fixture {
-	return startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, RoundTrip: 2 * time.Millisecond, GatewayArgs: longLease})
-}
 
 func TestOneHostWinsTheRenameOfADirectory(t *testing.T) {
 	t.Parallel()
@@ -19,7 +13,7 @@ func TestOneHostWinsTheRenameOfADirectory(t *testing.T) {
 		"cached target": `os.mkdir(remote + target); os.stat(local + target); os.rmdir(remote + target)`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			startDistantCluster(t).runPython(`
+			e2e.StartDistantCluster(t).RunPython(`
 def claim_job(directory, delay):
     time.sleep(delay)
     try:
@@ -39,7 +33,7 @@ for index in range(200):
 }
 
 func TestOldPathEndsWithTheRenameOfADirectoryThatThisHostChanges(t *testing.T) {
-	startDistantCluster(t).runPython(`
+	e2e.StartDistantCluster(t).RunPython(`
 def call_repeatedly(function):
     while not is_finished[0]:
         try:
@@ -64,7 +58,7 @@ join_processes(callers)`)
 }
 
 func TestReopenAfterLookupReturnsTheNewestRevision(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 write_file(remote + "document", b"initial")
 for index in range(50):
     descriptor = os.open(local + "document", os.O_PATH)
@@ -74,7 +68,7 @@ for index in range(50):
 }
 
 func TestOpenOfALogSucceedsDuringItsRotation(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 def append_lines():
     while not is_finished[0]:
         write_file(local + "log", b"line\n", os.O_APPEND)
@@ -92,7 +86,7 @@ join_processes(appenders)`)
 }
 
 func TestAttributeCallsSucceedWhileAnotherHostReplacesTheFile(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 def replace_document():
     write_file(remote + "temporary", b"content")
     os.setxattr(remote + "temporary", "user.kind", b"scan")
@@ -117,7 +111,7 @@ join_processes([replacer])`)
 }
 
 func TestFchmodFollowsADirectoryToAnotherParent(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 for index in range(20):
     os.mkdir(local + "claim")
     descriptor = os.open(local + "claim", os.O_DIRECTORY)
@@ -129,7 +123,7 @@ for index in range(20):
 }
 
 func TestParentOfAWorkingDirectoryFollowsAnotherHostsMove(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 os.makedirs(remote + "claim0/scans/pages")
 os.chdir(local + "claim0/scans/pages")
 for index in range(1, 10):

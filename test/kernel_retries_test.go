@@ -10,11 +10,12 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestAttributeIoctlsFailWithENOTTY(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).runPython(`
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(`
 FS_IOC_GETFLAGS = 0x80086601
 write_file(local + "doc", b"content")
 for path in local + "doc", local:
@@ -28,24 +29,24 @@ for path in local + "doc", local:
 // The kernel repeats a failed read-ahead for the one page that the program needs.
 func TestReadFailsAfterOneTimeout(t *testing.T) {
 	const timeout = 8 * time.Second
-	f := startPrivateCluster(t, devcluster.Config{
-		Gateways: 1, Stores: 1, GatewayArgs: longLease, MountArgs: []string{fmt.Sprint("--timeout=", timeout)},
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease, MountArgs: []string{fmt.Sprint("--timeout=", timeout)},
 	})
-	content := generateContent(1, 700_000)
-	f.importObject("doc", content)
-	reader := f.hosts[0].openFile("doc", os.O_RDONLY)
-	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"GetObject"}, KeyPrefix: f.bucket.Prefix})
+	content := e2e.GenerateContent(1, 700_000)
+	f.ImportObject("doc", content)
+	reader := f.Hosts[0].OpenFile("doc", os.O_RDONLY)
+	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"GetObject"}, KeyPrefix: f.Bucket.Prefix})
 	startTime := time.Now()
 	_, err := reader.ReadRange(0, 1<<20)
 	require.Error(t, err)
 	require.Less(t, time.Since(startTime), 2*timeout)
-	f.setStoreFaults(control.Faults{})
-	requireHandleContent(t, reader, content)
+	f.SetStoreFaults(control.Faults{})
+	e2e.RequireHandleContent(t, reader, content)
 }
 
 // The lookups of one open share an answer, which must not reach the thread's next open.
 func TestOpensOfAPopularFileReturnTheNewestRevision(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 saved = mmap.mmap(-1, 1)
 
 def read_repeatedly():

@@ -3,6 +3,8 @@ package test
 import (
 	"fmt"
 	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestCallsWithoutGetattrUseTheSizeOfTheLockedRevision(t *testing.T) {
@@ -20,7 +22,7 @@ require_equal(read_file(remote + "table"), content + b"end")`},
 	} {
 		for _, size := range []int{9000, 100} {
 			t.Run(fmt.Sprint(name, " of ", size), func(t *testing.T) {
-				useSharedCluster(t).runPython(fmt.Sprintf(`
+				e2e.UseSharedCluster(t).RunPython(fmt.Sprintf(`
 write_file(remote + "table", b"a" * 5000)
 descriptor = os.open(local + "table", %s)
 content = b"b" * %d
@@ -49,7 +51,7 @@ require_equal(read_file(remote + "table"), content + b"".join(records))`,
 	} {
 		for _, size := range []int{9000, 100} {
 			t.Run(fmt.Sprint(name, " of ", size), func(t *testing.T) {
-				useSharedCluster(t).runPython(fmt.Sprintf(`
+				e2e.UseSharedCluster(t).RunPython(fmt.Sprintf(`
 write_file(remote + "table", b"a" * 5000)
 descriptor, cached_descriptor = (os.open(local + "table", os.O_RDWR | flags) for flags in (0, os.O_DSYNC))
 content = b"b" * %d
@@ -69,7 +71,7 @@ func TestMappedStoreBeyondTheOldSizeIsSaved(t *testing.T) {
 		"read at the end":      "while not os.pread(descriptor, 8, 8): pass",
 	} {
 		t.Run(name, func(t *testing.T) {
-			useSharedCluster(t).runPython(`
+			e2e.UseSharedCluster(t).RunPython(`
 import ctypes
 write_file(remote + "table", b"1:closed")
 descriptor = os.open(local + "table", os.O_RDWR)
@@ -90,7 +92,7 @@ func TestSendfileAfterOpenCopiesOneRevision(t *testing.T) {
 	t.Parallel()
 	for _, flags := range []string{"os.O_RDONLY", "os.O_RDWR"} {
 		t.Run(flags, func(t *testing.T) {
-			useSharedCluster(t).runPython(`
+			e2e.UseSharedCluster(t).RunPython(`
 def save_revision():
     size = random.choice([random.randrange(8, 9000), random.randrange(8, 200000)]) // 8 * 8
     write_file(remote + "document", b"%8d" % size * (size // 8))
@@ -116,7 +118,7 @@ join_processes(readers)`)
 }
 
 func TestSizeUnderLockIsExactBesideOtherThreadsLocks(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 def rewrite_table(directory):
     descriptor = os.open(directory + "table", os.O_RDWR | os.O_DSYNC)
     is_finished = threading.Event()
@@ -145,7 +147,7 @@ join_processes([start_process(rewrite_table, directory) for directory in (local,
 }
 
 func TestCachedReadUnderLockReachesTheEndOfAGrowingFile(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 import multiprocessing
 last_offset, offset_by_slot = multiprocessing.Value("q"), multiprocessing.Array("q", 3)
 
@@ -168,7 +170,7 @@ join_processes([start_process(run_host, directory) for directory in (local, remo
 }
 
 func TestFstatOfNewHandleHasTheTimeOfItsRevision(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 def save_revision(index):
     descriptor = os.open(remote + "document", os.O_WRONLY | os.O_CREAT)
     os.write(descriptor, b"%8d" % index)
@@ -194,7 +196,7 @@ join_processes(readers)`)
 }
 
 func TestFstatAfterLockShowsThatTheLockFileWasRemoved(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 for _ in range(30):
     holder = os.open(remote + "counter.lock", os.O_RDWR | os.O_CREAT)
     fcntl.flock(holder, fcntl.LOCK_EX)

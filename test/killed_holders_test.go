@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 // holderWithWriter starts a lock holder whose child has overwritten half of doc through the holder's descriptor.
 // After a byte on resume_pipe, the child writes the other half and closes the descriptor.
@@ -35,21 +39,21 @@ func TestUnlockOfKilledHolderDoesNotPublishRewriteOfItsChild(t *testing.T) {
 	for lockName, lock := range map[string]string{"posix": `"doc", fcntl.lockf`, "posix-sidecar": `"lock", fcntl.lockf`, "flock-sidecar": `"lock", fcntl.flock`} {
 		for outcomeName, outcome := range map[string]struct {
 			call     string
-			expected tree
+			expected e2e.Tree
 		}{
-			"killed":   {"os.killpg(holder, 9)", tree{"doc": "AAAA", "doc.conflict": "BBAA", "lock": ""}},
-			"finished": {`os.write(resume_pipe[1], b".")`, tree{"doc": "BBBB", "lock": ""}},
+			"killed":   {"os.killpg(holder, 9)", e2e.Tree{"doc": "AAAA", "doc.conflict": "BBAA", "lock": ""}},
+			"finished": {`os.write(resume_pipe[1], b".")`, e2e.Tree{"doc": "BBBB", "lock": ""}},
 		} {
 			t.Run(lockName+"-"+outcomeName, func(t *testing.T) {
-				f := useSharedCluster(t)
-				f.runPython("lock_name, lock_file = " + lock + holderWithWriter + `
+				f := e2e.UseSharedCluster(t)
+				f.RunPython("lock_name, lock_file = " + lock + holderWithWriter + `
 try:
     os.kill(holder, 9)
     lock_file(os.open(remote + lock_name, os.O_RDWR), fcntl.LOCK_EX)
     require_equal(read_file(remote + "doc"), b"AAAA")
 finally:
     ` + outcome.call)
-				f.waitForTree(outcome.expected)
+				f.WaitForTree(outcome.expected)
 			})
 		}
 	}
@@ -60,8 +64,8 @@ func TestSaveDoesNotPublishRewriteOfProcessWithFatalSignal(t *testing.T) {
 	for name, call := range map[string]string{"unlock": "fcntl.flock(lock, fcntl.LOCK_UN)", "fsync": "os.fsync(document)"} {
 		for _, signal := range []string{"SIGKILL", "SIGTERM"} {
 			t.Run(name+"-"+signal, func(t *testing.T) {
-				f := useSharedCluster(t)
-				f.runPython(`
+				f := e2e.UseSharedCluster(t)
+				f.RunPython(`
 import signal
 def overwrite_half():
     memory = b"x" * (256 << 20)  # The exit frees it before it closes the descriptors.
@@ -77,7 +81,7 @@ writer = start_process(overwrite_half)
 os.read(ready_pipe[0], 1)
 os.kill(writer, signal.` + signal + `)
 ` + call)
-				f.waitForTree(tree{"doc": "AAAA", "doc.conflict": "BBAA", "lock": ""})
+				f.WaitForTree(e2e.Tree{"doc": "AAAA", "doc.conflict": "BBAA", "lock": ""})
 			})
 		}
 	}

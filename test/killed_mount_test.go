@@ -9,15 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // Each fstat of a reopened descriptor makes the mount close a duplicate of it, and so wait for its own reply.
 func TestMountThatIsKilledWhileItWaitsForItselfFailsItsCallers(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
-	host, result := f.cluster.Hosts[0], make(chan error, 1)
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	host, result := f.Cluster.Hosts[0], make(chan error, 1)
 	go func() {
-		_, err := f.tryPython(fmt.Sprintf(`
+		_, err := f.TryPython(fmt.Sprintf(`
 import contextlib, glob, signal
 mount_id = %d
 
@@ -51,7 +52,7 @@ join_processes(callers)`, host.PID()))
 	select {
 	case err := <-result:
 		require.NoError(t, err)
-	case <-time.After(conditionTimeout):
+	case <-time.After(e2e.ConditionTimeout):
 		_ = syscall.Unmount(host.MountPath, syscall.MNT_FORCE) // It aborts the connection even if it fails with EBUSY.
 		t.Fatalf("the calls have outlasted their killed mount: %v", <-result)
 	}

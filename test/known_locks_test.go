@@ -10,16 +10,17 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestKnownFlockOutlastsItsLastClose(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
-	f.hosts[0].writeFile("lock", "base")
-	lock, host := f.hosts[0].openFile("lock", os.O_RDONLY), f.cluster.Hosts[0]
-	require.NoError(t, errors.Join(lock.Lock(exclusiveFlock), host.SetBlockedPeers(t.Context(), f.cluster.Gateways, nil)))
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[0].MustWriteFile("lock", "base")
+	lock, host := f.Hosts[0].OpenFile("lock", os.O_RDONLY), f.Cluster.Hosts[0]
+	require.NoError(t, errors.Join(lock.Lock(e2e.ExclusiveFlock), host.SetBlockedPeers(t.Context(), f.Cluster.Gateways, nil)))
 	var violation error
 	if lock.Close() == nil {
-		if violation = f.hosts[1].openFile("lock", os.O_RDONLY).Lock(nonBlockingFlock); violation != nil {
+		if violation = f.Hosts[1].OpenFile("lock", os.O_RDONLY).Lock(e2e.NonBlockingFlock); violation != nil {
 			require.ErrorIs(t, violation, syscall.EWOULDBLOCK)
 		}
 	}
@@ -29,7 +30,7 @@ func TestKnownFlockOutlastsItsLastClose(t *testing.T) {
 
 // The split depends on the order of concurrent requests, so this test only logs.
 func TestKnownBugVectoredAppendOfUntraceableWriterIsSplit(t *testing.T) {
-	f := startClusterWithoutTracing(t)
-	devclustertest.LogViolation(t, "mount/01", f.checkConcurrentAppends([]int{0, 0}, 12000, 100, `
+	f := e2e.StartClusterWithoutTracing(t)
+	devclustertest.LogViolation(t, "mount/01", f.CheckConcurrentAppends([]int{0, 0}, 12000, 100, `
 def append_record(descriptor, letter): return os.writev(descriptor, [letter * 20] * 600)`))
 }

@@ -4,10 +4,11 @@ import (
 	"testing"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestKnownBugWatchOfAnOpenFileMissesAnotherOpen(t *testing.T) {
-	devclustertest.ExpectViolation(t, "hosts/08", useSharedCluster(t).findViolation("True", `
+	devclustertest.ExpectViolation(t, "hosts/08", e2e.UseSharedCluster(t).FindViolation("True", `
 import ctypes, select
 IN_MODIFY = 2
 
@@ -25,7 +26,7 @@ assert has_event(local)`))
 }
 
 func TestKnownBugWriteLeaseIgnoresAnotherOpen(t *testing.T) {
-	devclustertest.ExpectViolation(t, "hosts/08", useSharedCluster(t).findViolation("refused", `
+	devclustertest.ExpectViolation(t, "hosts/08", e2e.UseSharedCluster(t).FindViolation("refused", `
 write_file(local + "claim", b"content")
 descriptors = [os.open(local + "claim", os.O_RDWR) for _ in range(2)]
 try:

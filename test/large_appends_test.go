@@ -1,43 +1,12 @@
 package test
 
 import (
-	"bytes"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
-)
 
-// checkConcurrentAppends runs a program on each of hosts that calls appendRecord(descriptor, letter) recordCount times.
-// It returns an error if a record of the log has the bytes of two calls.
-func (f *fixture) checkConcurrentAppends(hosts []int, recordBytes, recordCount int, definitions string) error {
-	var appenders errgroup.Group
-	for index, host := range hosts {
-		appenders.Go(func() error {
-			_, err := f.hosts[host].tryScript(formatPython(fmt.Sprintf(`flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT
-%s
-descriptor = os.open("log", flags)
-os.mkdir("started-%d")
-while len(os.listdir()) <= %d:
-    time.sleep(0.01)
-for _ in range(%d):
-    assert append_record(descriptor, b"%c") == %d
-os.close(descriptor)`, definitions, index, len(hosts), recordCount, 'a'+index, recordBytes)))
-			return err
-		})
-	}
-	require.NoError(f.t, appenders.Wait())
-	log, err := f.hosts[len(f.hosts)-1].ReadFile("log")
-	require.NoError(f.t, err)
-	require.Len(f.t, log, len(hosts)*recordCount*recordBytes)
-	for offset := 0; offset < len(log); offset += recordBytes {
-		if record := log[offset:][:recordBytes]; bytes.Count(record, record[:1]) != recordBytes {
-			return fmt.Errorf("the record at offset %d has the bytes of two appends", offset)
-		}
-	}
-	return nil
-}
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 const appendByIOSubmit = `
 import platform, struct
@@ -54,7 +23,7 @@ def append_record(descriptor, letter):
     return event[2]`
 
 func TestAppendOfSeveralRequestsIsNotSplit(t *testing.T) {
-	skipUnlessRoot(t)
+	e2e.SkipUnlessRoot(t)
 	const vectored = "def append_record(descriptor, letter): return os.writev(descriptor, [letter * 20] * 600)"
 	const large = "def append_record(descriptor, letter): return os.write(descriptor, letter * (2 << 20))"
 	for name, workload := range map[string]struct {
@@ -68,39 +37,39 @@ func TestAppendOfSeveralRequestsIsNotSplit(t *testing.T) {
 		"synchronous": {[]int{0, 1}, 12000, 40, "flags |= os.O_SYNC\n" + vectored},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.NoError(t, useSharedCluster(t).checkConcurrentAppends(workload.hosts, workload.recordBytes, workload.recordCount, workload.definitions))
+			require.NoError(t, e2e.UseSharedCluster(t).CheckConcurrentAppends(workload.hosts, workload.recordBytes, workload.recordCount, workload.definitions))
 		})
 	}
 }
 
 func TestAppendThatEndsAtBadAddressKeepsItsWrittenBytes(t *testing.T) {
-	f := useSharedCluster(t)
-	count := f.hosts[0].runScript(formatPython(`
+	f := e2e.UseSharedCluster(t)
+	count := f.Hosts[0].RunScript(e2e.FormatPython(`
 buffer = ctypes.create_string_buffer(b"x")
 vectors = (ctypes.c_size_t * 1200)(*([ctypes.addressof(buffer), 1] * 300 + [1, 1] * 300))
 descriptor = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
 print(ctypes.CDLL(None).writev(descriptor, vectors, 600))
 os.close(descriptor)`))
-	require.Equal(t, count, f.hosts[1].runScript("wc -c < log"))
+	require.Equal(t, count, f.Hosts[1].RunScript("wc -c < log"))
 }
 
 func TestLargeAppendOfUnknownLengthIsNotSplit(t *testing.T) {
 	t.Run("untraceable", func(t *testing.T) {
-		f := startClusterWithoutTracing(t)
-		require.NoError(t, f.checkConcurrentAppends([]int{0, 0}, 2500000, 6, `
+		f := e2e.StartClusterWithoutTracing(t)
+		require.NoError(t, f.CheckConcurrentAppends([]int{0, 0}, 2500000, 6, `
 def append_record(descriptor, letter): return os.write(descriptor, letter * 2500000)`))
 	})
 	t.Run("ring", func(t *testing.T) {
 		skipWithoutRings(t)
-		require.NoError(t, useSharedCluster(t).checkConcurrentAppends([]int{0, 0}, 2500000, 6, ringDefinitions+`
+		require.NoError(t, e2e.UseSharedCluster(t).CheckConcurrentAppends([]int{0, 0}, 2500000, 6, ringDefinitions+`
 ring = Ring()
 def append_record(descriptor, letter): return ring.write_bytes(descriptor, letter * 2500000, 0)`))
 	})
 }
 
 func TestAppendOfUnknownLengthThatFillsItsLastRequestIsPublished(t *testing.T) {
-	f := startClusterWithoutTracing(t)
-	f.runPython(`
+	f := e2e.StartClusterWithoutTracing(t)
+	f.RunPython(`
 directories = [os.open(path, os.O_DIRECTORY) for path in (local, remote)]
 descriptor, aligned_buffer = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_CREAT, dir_fd=directories[0]), mmap.mmap(-1, 1 << 20)
 os.write(descriptor, aligned_buffer)

@@ -14,23 +14,24 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // startUnlistedClaims returns a cluster whose largeDirectory has claimCount claims and is not imported. beforeListing
 // precedes each listing of its versions.
-func startUnlistedClaims(t *testing.T, claimCount int, beforeListing func(keyMarker string)) *fixture {
-	f := startPrivateCluster(t, devcluster.Config{
-		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, longLease...),
+func startUnlistedClaims(t *testing.T, claimCount int, beforeListing func(keyMarker string)) *e2e.Fixture {
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, e2e.LongLease...),
 		BaseLayer: simdata.Layer{Count: 1600 * claimCount, SizeDivisor: 64},
 	})
-	proxy := f.startStoreProxy()
-	f.waitForMeasuredFeed()
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+	proxy := f.StartStoreProxy()
+	f.WaitForMeasuredFeed()
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		query := request.URL.Query()
 		if query.Has("versions") && query.Get("prefix") == largeDirectory {
 			beforeListing(query.Get("key-marker"))
 		}
-		proxy.store.ServeHTTP(writer, request)
+		proxy.Store.ServeHTTP(writer, request)
 	})
 	return f
 }
@@ -45,7 +46,7 @@ func TestLargeDirectoryIsUsableBeforeItsSecondPage(t *testing.T) {
 	})
 	release := sync.OnceFunc(func() { close(released) })
 	defer release()
-	path := filepath.Join(f.cluster.Hosts[0].MountPath, largeDirectory)
+	path := filepath.Join(f.Cluster.Hosts[0].MountPath, largeDirectory)
 	directory, err := os.Open(path)
 	require.NoError(t, err)
 	defer directory.Close()
@@ -54,7 +55,7 @@ func TestLargeDirectoryIsUsableBeforeItsSecondPage(t *testing.T) {
 	require.Len(t, first, 10)
 
 	release()
-	f.restartFirstGateway()
+	f.RestartFirstGateway()
 	rest, err := directory.Readdirnames(-1)
 	require.NoError(t, err)
 	names := append(first, rest...)
@@ -68,7 +69,7 @@ func TestRemovalOfALargeDirectoryFailsAfterItsFirstPage(t *testing.T) {
 			t.Errorf("the listing has continued after %q", keyMarker)
 		}
 	})
-	err := syscall.Rmdir(filepath.Join(f.cluster.Hosts[0].MountPath, largeDirectory))
+	err := syscall.Rmdir(filepath.Join(f.Cluster.Hosts[0].MountPath, largeDirectory))
 	require.ErrorIs(t, err, syscall.ENOTEMPTY)
 }
 
@@ -81,7 +82,7 @@ func TestRenameOfAnUnimportedTreeMayOutlastTheTimeout(t *testing.T) {
 		defer store.Unlock()
 		time.Sleep(pageDuration)
 	})
-	host, err := f.cluster.AddHost(t.Context(), "--timeout=10s")
+	host, err := f.Cluster.AddHost(t.Context(), "--timeout=10s")
 	require.NoError(t, err)
 	source := filepath.Join(host.MountPath, largeDirectory)
 	target := strings.TrimSuffix(source, "2019") + "archive"

@@ -12,58 +12,59 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 const listOrdinaryNames = "ls done | grep -v conflict"
 
 func TestImportThatCommitsDuringRenameDoesNotRestoreDeletedObject(t *testing.T) {
-	f := renameDuringImport(t, false, func(*fixture) {})
-	require.Equal(t, "kept", f.hosts[0].runScript(listOrdinaryNames))
+	f := renameDuringImport(t, false, func(*e2e.Fixture) {})
+	require.Equal(t, "kept", f.Hosts[0].RunScript(listOrdinaryNames))
 }
 
 func TestFailedCheckAfterRenameIsRepeated(t *testing.T) {
-	f := renameDuringImport(t, true, func(*fixture) {})
-	f.waitForOutput(f.hosts[0], listOrdinaryNames, "kept")
+	f := renameDuringImport(t, true, func(*e2e.Fixture) {})
+	f.WaitForOutput(f.Hosts[0], listOrdinaryNames, "kept")
 }
 
 func TestCheckAfterRenameSurvivesTheCrashOfItsGateway(t *testing.T) {
-	f := renameDuringImport(t, true, (*fixture).restartFirstGateway)
-	f.waitForOutput(f.hosts[0], listOrdinaryNames, "kept")
+	f := renameDuringImport(t, true, (*e2e.Fixture).RestartFirstGateway)
+	f.WaitForOutput(f.Hosts[0], listOrdinaryNames, "kept")
 }
 
 // renameDuringImport renames "job" to "done". The proxy delays the HEAD response for the import of "late" until the rename
 // has read the entries of its directory. With failsCheck, the listings of that key then fail until afterRename returns.
-func renameDuringImport(t *testing.T, failsCheck bool, afterRename func(*fixture)) *fixture {
-	f, proxy := startProxiedCluster(t)
-	f.importObject("job/kept", "kept")
-	f.importObject("job/erased", "erased")
-	f.runTool("sync", f.directory)
-	f.waitForMeasuredFeed()
+func renameDuringImport(t *testing.T, failsCheck bool, afterRename func(*e2e.Fixture)) *e2e.Fixture {
+	f, proxy := e2e.StartProxiedCluster(t)
+	f.ImportObject("job/kept", "kept")
+	f.ImportObject("job/erased", "erased")
+	f.RunTool("sync", f.Directory)
+	f.WaitForMeasuredFeed()
 	response, isAnswered, isChecked := httptest.NewRecorder(), make(chan struct{}), make(chan struct{})
 	var answerOnce sync.Once
 	var isFailing atomic.Bool
 	finishCheck := sync.OnceFunc(func() { close(isChecked) })
 	defer finishCheck()
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
-		if isRequestTo(request, http.MethodHead, "job/erased") {
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if e2e.IsRequestTo(request, http.MethodHead, "job/erased") {
 			finishCheck()
 			time.Sleep(500 * time.Millisecond) // A slower import misses the rename, which is also correct.
 			isFailing.Store(failsCheck)
 		}
-		if isFailing.Load() && request.URL.Query().Get("prefix") == f.bucket.Prefix+"job/late" {
-			writeStoreError(writer, http.StatusInternalServerError, "InternalError")
+		if isFailing.Load() && request.URL.Query().Get("prefix") == f.Bucket.Prefix+"job/late" {
+			e2e.WriteStoreError(writer, http.StatusInternalServerError, "InternalError")
 			return
 		}
-		if !isRequestTo(request, http.MethodHead, "job/late") || request.URL.Query().Has("versionId") {
-			proxy.store.ServeHTTP(writer, request)
+		if !e2e.IsRequestTo(request, http.MethodHead, "job/late") || request.URL.Query().Has("versionId") {
+			proxy.Store.ServeHTTP(writer, request)
 			return
 		}
 		select {
 		case <-isChecked:
-			proxy.store.ServeHTTP(writer, request)
+			proxy.Store.ServeHTTP(writer, request)
 		default:
 			answerOnce.Do(func() {
-				proxy.store.ServeHTTP(response, request)
+				proxy.Store.ServeHTTP(response, request)
 				close(isAnswered)
 			})
 			<-isChecked
@@ -71,16 +72,16 @@ func renameDuringImport(t *testing.T, failsCheck bool, afterRename func(*fixture
 			writer.WriteHeader(response.Code)
 		}
 	})
-	f.putObject("job/late", "late")
+	f.PutObject("job/late", "late")
 	<-isAnswered
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
-	f.deleteObject("job/late")
-	f.deleteObject("job/erased")
-	require.NoError(t, f.hosts[0].Rename("job", "done"))
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	f.DeleteObject("job/late")
+	f.DeleteObject("job/erased")
+	require.NoError(t, f.Hosts[0].Rename("job", "done"))
 	finishCheck()
 	afterRename(f)
-	proxy.resetHandler()
-	f.setStoreFaults(control.Faults{})
-	f.runTool("sync", f.directory)
+	proxy.ResetHandler()
+	f.SetStoreFaults(control.Faults{})
+	f.RunTool("sync", f.Directory)
 	return f
 }

@@ -11,21 +11,23 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // cloneWatchdog returns a command with the arguments and the abort file of the watchdog of the process mountID.
-func (f *fixture) cloneWatchdog(mountID int) *exec.Cmd {
+func cloneWatchdog(f *e2e.Fixture, mountID int) *exec.Cmd {
 	var command *exec.Cmd
-	f.waitUntil(func() error {
+	f.WaitUntil(func() error {
 		processes, err := procfs.AllProcs()
-		require.NoError(f.t, err)
+		require.NoError(f.T, err)
 		for _, candidate := range processes {
 			if stat, err := candidate.Stat(); err != nil || stat.PPID != mountID {
 				continue
 			}
 			if arguments, _ := candidate.CmdLine(); len(arguments) > 1 && arguments[1] == "--abort-killed-mount" {
-				command = exec.CommandContext(f.t.Context(), f.cluster.Config.Binary, arguments[1:]...)
-				command.Stdout = f.duplicateOutput(candidate.PID)
+				command = exec.CommandContext(f.T.Context(), f.Cluster.Config.Binary, arguments[1:]...)
+				command.Stdout = duplicateOutput(f, candidate.PID)
 				return nil
 			}
 		}
@@ -34,29 +36,29 @@ func (f *fixture) cloneWatchdog(mountID int) *exec.Cmd {
 	return command
 }
 
-func (f *fixture) duplicateOutput(processID int) *os.File {
+func duplicateOutput(f *e2e.Fixture, processID int) *os.File {
 	output, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/1", processID), os.O_WRONLY, 0)
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { output.Close() })
+	require.NoError(f.T, err)
+	f.T.Cleanup(func() { output.Close() })
 	return output
 }
 
 // After a slow exit, the watchdog can act when another mount has the directory, and usually also the connection number.
 func TestLateWatchdogAbortsNoLaterMount(t *testing.T) {
 	const deathSignal = syscall.Signal(60)
-	f := startSmallCluster(t)
-	mount := f.cluster.Hosts[0]
-	watchdog := f.cloneWatchdog(mount.PID())
+	f := e2e.StartSmallCluster(t)
+	mount := f.Cluster.Hosts[0]
+	watchdog := cloneWatchdog(f, mount.PID())
 	_, err := watchdog.StdinPipe() // It stays open, as in a mount that has not exited.
 	require.NoError(t, err)
-	f.hosts[0].Stop()
+	f.Hosts[0].Stop()
 	mount.Stop()
 	require.NoError(t, mount.Restart(t.Context()))
-	writer := f.startProcess(0)
-	file := writer.startWrite("doc", os.O_WRONLY|os.O_CREATE, "body")
+	writer := f.StartProcess(0)
+	file := writer.StartWrite("doc", os.O_WRONLY|os.O_CREATE, "body")
 
 	require.NoError(t, watchdog.Start())
-	f.waitUntil(func() error { // Before the Go runtime has its handlers, the signal would end the process.
+	f.WaitUntil(func() error { // Before the Go runtime has its handlers, the signal would end the process.
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", watchdog.Process.Pid))
 		_, mask, _ := strings.Cut(string(status), "SigCgt:")
 		var caught uint64
@@ -67,11 +69,11 @@ func TestLateWatchdogAbortsNoLaterMount(t *testing.T) {
 	})
 	go func() { // ends with the watchdog
 		for watchdog.Process.Signal(deathSignal) == nil {
-			time.Sleep(pollInterval)
+			time.Sleep(e2e.PollInterval)
 		}
 	}()
 	require.NoError(t, watchdog.Wait())
 
 	require.NoError(t, file.Close())
-	writer.requireContent("doc", "body")
+	writer.RequireContent("doc", "body")
 }

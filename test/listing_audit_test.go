@@ -8,27 +8,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // The condition of an export passes over a PUT of equal bytes, and only an audit finds that version.
 func TestListingRecoversAShadowedVersionWithoutTheScan(t *testing.T) {
 	const directoryCount = 30
-	f := startMinimalCluster(t, "--scan-rate=1")
+	f := e2e.StartMinimalCluster(t, "--scan-rate=1")
 	for index := range directoryCount {
-		require.NoError(t, f.hosts[0].Mkdir(fmt.Sprint(index)))
-		f.importObject(fmt.Sprint(index, "/doc"), "base")
+		require.NoError(t, f.Hosts[0].Mkdir(fmt.Sprint(index)))
+		f.ImportObject(fmt.Sprint(index, "/doc"), "base")
 	}
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
 	for index := range directoryCount {
 		key := fmt.Sprint(index, "/doc")
-		file := f.hosts[0].startWrite(key, os.O_WRONLY, "file")
-		f.putObject(key, "base")
+		file := f.Hosts[0].StartWrite(key, os.O_WRONLY, "file")
+		f.PutObject(key, "base")
 		require.NoError(t, file.Close())
 	}
-	f.setStoreFaults(control.Faults{})
-	f.waitUntil(func() (failure error) {
+	f.SetStoreFaults(control.Faults{})
+	f.WaitUntil(func() (failure error) {
 		for index := range directoryCount {
-			entries, err := f.hosts[0].ReadDirectory(fmt.Sprint(index))
+			entries, err := f.Hosts[0].ReadDirectory(fmt.Sprint(index))
 			if require.NoError(t, err); len(entries) != 2 {
 				failure = fmt.Errorf("directory %d has the entries %v, expected a file and its conflict copy", index, entries)
 			}

@@ -10,17 +10,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestBackslashReachesNoOtherKeyOnAStoreThatResolvesIt(t *testing.T) {
-	f, proxy := startProxiedCluster(t)
-	f.importObject("east/secret", "secret")
+	f, proxy := e2e.StartProxiedCluster(t)
+	f.ImportObject("east/secret", "secret")
 	var isSecretRequested atomic.Bool
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodHead && strings.Contains(request.URL.Path, `\`) { // as SeaweedFS does
-			key := strings.ReplaceAll(strings.TrimPrefix(request.URL.Path, "/"+*f.bucket.Bucket+"/"), `\`, "/")
+			key := strings.ReplaceAll(strings.TrimPrefix(request.URL.Path, "/"+*f.Bucket.Bucket+"/"), `\`, "/")
 			isSecretRequested.CompareAndSwap(false, strings.HasSuffix(key, "east/secret"))
-			signed, err := s3.NewPresignClient(f.bucket.SDK).PresignHeadObject(request.Context(), &s3.HeadObjectInput{Bucket: f.bucket.Bucket, Key: &key})
+			signed, err := s3.NewPresignClient(f.Bucket.SDK).PresignHeadObject(request.Context(), &s3.HeadObjectInput{Bucket: f.Bucket.Bucket, Key: &key})
 			if err == nil {
 				request, err = http.NewRequestWithContext(request.Context(), http.MethodHead, signed.URL, nil)
 			}
@@ -28,12 +29,12 @@ func TestBackslashReachesNoOtherKeyOnAStoreThatResolvesIt(t *testing.T) {
 				panic(http.ErrAbortHandler)
 			}
 		}
-		proxy.store.ServeHTTP(writer, request)
+		proxy.Store.ServeHTTP(writer, request)
 	})
-	f.restartFirstGateway()
-	host, err := f.cluster.AddRestrictedHost(t.Context(), pki.Identity{}, "--consistency=strict")
+	f.RestartFirstGateway()
+	host, err := f.Cluster.AddRestrictedHost(t.Context(), pki.Identity{}, "--consistency=strict")
 	require.NoError(t, err)
-	_, err = f.startProcessOnMount(host.MountPath).tryScript(`LC_ALL=C stat 'east\secret'`)
+	_, err = f.StartProcessOnMount(host.MountPath).TryScript(`LC_ALL=C stat 'east\secret'`)
 	require.ErrorContains(t, err, "No such file")
 	require.False(t, isSecretRequested.Load())
 }

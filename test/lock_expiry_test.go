@@ -9,18 +9,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // The host renews its lease through the other gateways, so only the lock's own deadline tells it of the loss.
 func TestReadUnderLockThatItsShardExpiredFails(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Hosts: 1})
-	holder, path := f.addHostWithShortTimeout(), f.createLedDirectories()[0]+"/doc"
-	f.hosts[0].writeFile(path, "old")
-	expired, successor := holder.openFile(path, os.O_RDWR), f.hosts[0].openFile(path, os.O_RDWR)
-	f.waitUntil(func() error { return expired.Lock(exclusiveFlock) })
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1})
+	holder, path := f.AddHostWithShortTimeout(), f.CreateLedDirectories()[0]+"/doc"
+	f.Hosts[0].MustWriteFile(path, "old")
+	expired, successor := holder.OpenFile(path, os.O_RDWR), f.Hosts[0].OpenFile(path, os.O_RDWR)
+	f.WaitUntil(func() error { return expired.Lock(e2e.ExclusiveFlock) })
 
-	require.NoError(t, f.cluster.Hosts[1].SetBlockedPeers(t.Context(), f.cluster.Gateways[:1], f.cluster.Gateways[:1]))
-	f.waitUntil(func() error { return successor.Lock(nonBlockingFlock) })
+	require.NoError(t, f.Cluster.Hosts[1].SetBlockedPeers(t.Context(), f.Cluster.Gateways[:1], f.Cluster.Gateways[:1]))
+	f.WaitUntil(func() error { return successor.Lock(e2e.NonBlockingFlock) })
 	require.NoError(t, errors.Join(successor.WriteAll([]byte("new")), successor.Close()))
 	content, err := expired.ReadToEnd(0)
 	require.ErrorIs(t, err, syscall.EIO, "the read returned %q", content)

@@ -8,44 +8,45 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 // SQLite makes these calls, and takes the error of the stat for an absent journal.
 func TestTimeoutOfALookupFailsTheLockedHandlesOfItsProcess(t *testing.T) {
 	f, host := startHostWithTimeout(t, "3s")
-	f.hosts[0].writeFile("db-journal", "hot")
-	program := f.startProcessOnMount(host.MountPath)
+	f.Hosts[0].MustWriteFile("db-journal", "hot")
+	program := f.StartProcessOnMount(host.MountPath)
 	var database *fileagent.File
-	f.hosts[0].writeFile("db", "data")
-	f.waitUntil(func() (err error) {
+	f.Hosts[0].MustWriteFile("db", "data")
+	f.WaitUntil(func() (err error) {
 		if database, err = program.Open("db", os.O_RDWR); err != nil {
 			return err
 		}
 		return database.Lock(newByteLock(0, true))
 	})
-	f.hosts[0].writeFile("other", "other data")
-	unrelated := f.startProcessOnMount(host.MountPath).openFile("other", os.O_RDWR)
+	f.Hosts[0].MustWriteFile("other", "other data")
+	unrelated := f.StartProcessOnMount(host.MountPath).OpenFile("other", os.O_RDWR)
 	require.NoError(t, unrelated.Lock(newByteLock(0, true)))
-	unlocked := program.openFile("other", os.O_RDONLY)
-	requireHandleContent(t, database, "data")
+	unlocked := program.OpenFile("other", os.O_RDONLY)
+	e2e.RequireHandleContent(t, database, "data")
 	statJournal := func() error {
 		_, err := program.Stat("db-journal")
 		return err
 	}
-	require.NoError(t, host.SetBlockedPeers(t.Context(), f.cluster.Gateways, f.cluster.Gateways))
+	require.NoError(t, host.SetBlockedPeers(t.Context(), f.Cluster.Gateways, f.Cluster.Gateways))
 	require.ErrorIs(t, statJournal(), syscall.EIO)
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
-	f.waitUntil(statJournal)
+	f.WaitUntil(statJournal)
 	_, err := database.ReadRange(0, 4)
 	require.ErrorIs(t, err, syscall.EIO)
-	requireHandleContent(t, unrelated, "other data")
-	requireHandleContent(t, unlocked, "other data")
+	e2e.RequireHandleContent(t, unrelated, "other data")
+	e2e.RequireHandleContent(t, unlocked, "other data")
 
 	_ = database.Close() // It repeats the error.
-	database = program.openFile("db", os.O_RDWR)
+	database = program.OpenFile("db", os.O_RDWR)
 	require.NoError(t, database.Lock(newByteLock(0, true)))
-	requireHandleContent(t, database, "data")
+	e2e.RequireHandleContent(t, database, "data")
 }
 
 func TestTimeoutFailsTheLockedHandlesThatItsProcessHasInherited(t *testing.T) {
@@ -56,10 +57,10 @@ func TestTimeoutFailsTheLockedHandlesThatItsProcessHasInherited(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, host := startHostWithTimeout(t, "3s")
-			f.hosts[0].runScript("printf data > db; printf hot > db-journal")
-			script := f.startSuspendedScript(formatPython(`
+			f.Hosts[0].RunScript("printf data > db; printf hot > db-journal")
+			script := f.StartSuspendedScript(e2e.FormatPython(`
 import errno
-directory = "` + filepath.Join(host.MountPath, f.directory) + `/"
+directory = "` + filepath.Join(host.MountPath, f.Directory) + `/"
 data, second = (os.open(directory + "db", os.O_RDWR) for _ in range(2))
 ` + variant.beforeFork + `
 if os.fork():
@@ -74,11 +75,11 @@ try:
 except OSError as error:
     result = error.errno
 os._exit(result != ` + variant.expected + `)`))
-			require.NoError(t, host.SetBlockedPeers(t.Context(), f.cluster.Gateways, f.cluster.Gateways))
+			require.NoError(t, host.SetBlockedPeers(t.Context(), f.Cluster.Gateways, f.Cluster.Gateways))
 			finished := make(chan error, 1)
-			go func() { finished <- script.finishScript() }()
-			f.waitUntil(func() error {
-				_, err := f.hosts[0].Stat("timed-out")
+			go func() { finished <- script.FinishScript() }()
+			f.WaitUntil(func() error {
+				_, err := f.Hosts[0].Stat("timed-out")
 				return err
 			})
 			require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))

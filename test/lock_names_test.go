@@ -10,128 +10,119 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
-func (f *fixture) waitForAbsence(host int, path string) {
-	f.t.Helper()
-	f.waitUntil(func() error {
-		if _, err := f.hosts[host].Stat(path); !errors.Is(err, syscall.ENOENT) {
-			return errors.Join(errors.New(path+" exists"), err)
-		}
-		return nil
-	})
-}
-
 func TestLockOfOldDescriptorFailsAfterExclusiveCreatorDies(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 3})
-	require.NoError(t, f.hosts[0].openFile("job.lock", exclusiveCreateFlags).Lock(exclusiveFlock))
-	standby := f.hosts[1].openFile("job.lock", os.O_RDWR)
-	f.hosts[1].writeFile("other", "keeps the directory")
-	f.cluster.Hosts[0].Kill()
-	f.waitForAbsence(1, "job.lock")
-	f.waitUntil(func() error {
-		if err := standby.Lock(nonBlockingFlock); !errors.Is(err, syscall.EIO) {
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 3})
+	require.NoError(t, f.Hosts[0].OpenFile("job.lock", e2e.ExclusiveCreateFlags).Lock(e2e.ExclusiveFlock))
+	standby := f.Hosts[1].OpenFile("job.lock", os.O_RDWR)
+	f.Hosts[1].MustWriteFile("other", "keeps the directory")
+	f.Cluster.Hosts[0].Kill()
+	f.WaitForAbsence(1, "job.lock")
+	f.WaitUntil(func() error {
+		if err := standby.Lock(e2e.NonBlockingFlock); !errors.Is(err, syscall.EIO) {
 			return errors.Join(errors.New("expected EIO from the lock of the old descriptor"), err)
 		}
 		return nil
 	})
-	require.NoError(t, f.hosts[2].openFile("job.lock", os.O_RDWR|os.O_CREATE).Lock(nonBlockingFlock))
-	require.ErrorIs(t, standby.Lock(nonBlockingFlock), syscall.EIO)
+	require.NoError(t, f.Hosts[2].OpenFile("job.lock", os.O_RDWR|os.O_CREATE).Lock(e2e.NonBlockingFlock))
+	require.ErrorIs(t, standby.Lock(e2e.NonBlockingFlock), syscall.EIO)
 }
 
 func TestLockOfOldDescriptorFailsAfterObjectDelete(t *testing.T) {
-	f := useSharedCluster(t)
+	f := e2e.UseSharedCluster(t)
 	for _, name := range []string{"locked", "never-locked", "unlinked"} {
-		f.importObject(name, "old")
+		f.ImportObject(name, "old")
 	}
-	locked, neverLocked, unlinked := f.hosts[0].openFile("locked", os.O_RDWR), f.hosts[0].openFile("never-locked", os.O_RDWR), f.hosts[0].openFile("unlinked", os.O_RDWR)
-	require.NoError(t, errors.Join(locked.Lock(exclusiveFlock), locked.Unlock(exclusiveFlock)))
+	locked, neverLocked, unlinked := f.Hosts[0].OpenFile("locked", os.O_RDWR), f.Hosts[0].OpenFile("never-locked", os.O_RDWR), f.Hosts[0].OpenFile("unlinked", os.O_RDWR)
+	require.NoError(t, errors.Join(locked.Lock(e2e.ExclusiveFlock), locked.Unlock(e2e.ExclusiveFlock)))
 	for _, name := range []string{"locked", "never-locked"} {
-		f.deleteObject(name)
-		f.waitForAbsence(1, name)
-		f.importObject(name, "new")
+		f.DeleteObject(name)
+		f.WaitForAbsence(1, name)
+		f.ImportObject(name, "new")
 	}
-	require.NoError(t, f.hosts[1].Unlink("unlinked"))
+	require.NoError(t, f.Hosts[1].Unlink("unlinked"))
 
-	require.NoError(t, unlinked.Lock(exclusiveFlock))
-	require.ErrorIs(t, locked.Lock(exclusiveFlock), syscall.EIO)
-	requireHandleContent(t, locked, "old")
-	require.ErrorIs(t, neverLocked.Lock(exclusiveFlock), syscall.EIO)
+	require.NoError(t, unlinked.Lock(e2e.ExclusiveFlock))
+	require.ErrorIs(t, locked.Lock(e2e.ExclusiveFlock), syscall.EIO)
+	e2e.RequireHandleContent(t, locked, "old")
+	require.ErrorIs(t, neverLocked.Lock(e2e.ExclusiveFlock), syscall.EIO)
 }
 
 func TestOldDescriptorDoesNotReachPrivateFileAtItsName(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
 	names := []string{"deleted", "deleted-same-host", "suspended"}
-	f.importObject(names[0], "old")
-	f.importObject(names[1], "old")
-	f.hosts[1].writeFile("other", "other")
-	deleted, sameHost := f.hosts[1].openFile(names[0], os.O_RDWR), f.hosts[1].openFile(names[1], os.O_RDWR)
-	require.NoError(t, errors.Join(deleted.Lock(exclusiveFlock), sameHost.Lock(exclusiveFlock)))
-	suspended := f.hosts[0].openFile(names[2], os.O_RDWR|os.O_CREATE)
-	f.deleteObject(names[0])
-	f.deleteObject(names[1])
-	f.expireLease(func() {
+	f.ImportObject(names[0], "old")
+	f.ImportObject(names[1], "old")
+	f.Hosts[1].MustWriteFile("other", "other")
+	deleted, sameHost := f.Hosts[1].OpenFile(names[0], os.O_RDWR), f.Hosts[1].OpenFile(names[1], os.O_RDWR)
+	require.NoError(t, errors.Join(deleted.Lock(e2e.ExclusiveFlock), sameHost.Lock(e2e.ExclusiveFlock)))
+	suspended := f.Hosts[0].OpenFile(names[2], os.O_RDWR|os.O_CREATE)
+	f.DeleteObject(names[0])
+	f.DeleteObject(names[1])
+	f.ExpireLease(func() {
 		for _, name := range names {
-			f.waitForAbsence(1, name)
+			f.WaitForAbsence(1, name)
 		}
-		f.hosts[1].runScript("umask 077; printf secret | tee suspended > deleted-same-host")
+		f.Hosts[1].RunScript("umask 077; printf secret | tee suspended > deleted-same-host")
 	})
-	f.hosts[0].runScript("set -o noclobber; printf secret > deleted")
+	f.Hosts[0].RunScript("set -o noclobber; printf secret > deleted")
 
-	require.ErrorIs(t, f.hosts[0].openFile(names[0], os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+	require.ErrorIs(t, f.Hosts[0].OpenFile(names[0], os.O_RDWR).Lock(e2e.NonBlockingFlock), syscall.EWOULDBLOCK)
 	for file, expected := range map[*fileagent.File]string{deleted: "old", sameHost: "old", suspended: ""} {
 		for range 2 { // The second lock follows a conflict.
-			require.NoError(t, file.Unlock(exclusiveFlock))
-			require.ErrorIs(t, file.Lock(exclusiveFlock), syscall.EIO)
-			requireHandleContent(t, file, expected)
+			require.NoError(t, file.Unlock(e2e.ExclusiveFlock))
+			require.ErrorIs(t, file.Lock(e2e.ExclusiveFlock), syscall.EIO)
+			e2e.RequireHandleContent(t, file, expected)
 			expected = "XXX"
 			require.NoError(t, errors.Join(file.WriteRange(0, []byte(expected)), file.Sync()))
 		}
 	}
-	expected := tree{"other": "other"}
+	expected := e2e.Tree{"other": "other"}
 	for _, name := range names {
 		expected[name], expected[name+".conflict"] = "secret", "XXX"
 	}
-	f.waitForTree(expected)
+	f.WaitForTree(expected)
 }
 
 func TestPrefixHostUnlocksFileThatWasMovedOut(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
-	f.hosts[0].runScript("mkdir inside outside; printf body > inside/doc")
-	mount, err := f.cluster.AddRestrictedHost(t.Context(), pki.Identity{Prefix: f.directory + "/inside/"})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[0].RunScript("mkdir inside outside; printf body > inside/doc")
+	mount, err := f.Cluster.AddRestrictedHost(t.Context(), pki.Identity{Prefix: f.Directory + "/inside/"})
 	require.NoError(t, err)
-	file, err := f.hosts[0].Open(mount.MountPath+"/doc", os.O_RDONLY)
-	require.NoError(t, errors.Join(err, file.Lock(exclusiveFlock), f.hosts[0].Rename("inside/doc", "outside/doc")))
-	require.NoError(t, file.Unlock(exclusiveFlock))
-	require.NoError(t, f.hosts[0].openFile("outside/doc", os.O_RDWR).Lock(nonBlockingFlock))
+	file, err := f.Hosts[0].Open(mount.MountPath+"/doc", os.O_RDONLY)
+	require.NoError(t, errors.Join(err, file.Lock(e2e.ExclusiveFlock), f.Hosts[0].Rename("inside/doc", "outside/doc")))
+	require.NoError(t, file.Unlock(e2e.ExclusiveFlock))
+	require.NoError(t, f.Hosts[0].OpenFile("outside/doc", os.O_RDWR).Lock(e2e.NonBlockingFlock))
 }
 
 func TestPutOnHardLinkLeavesTheLockWithItsName(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("doc", "base")
-	file := f.hosts[0].openFile("doc", os.O_RDWR)
-	f.hosts[1].runScript("ln doc doc.bak")
-	f.waitForObject("doc.bak", "base")
-	f.hosts[0].runScript("stat doc.bak")
-	require.NoError(t, file.Lock(exclusiveFlock))
-	f.importObject("doc", "object")
-	require.ErrorIs(t, f.hosts[1].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("doc", "base")
+	file := f.Hosts[0].OpenFile("doc", os.O_RDWR)
+	f.Hosts[1].RunScript("ln doc doc.bak")
+	f.WaitForObject("doc.bak", "base")
+	f.Hosts[0].RunScript("stat doc.bak")
+	require.NoError(t, file.Lock(e2e.ExclusiveFlock))
+	f.ImportObject("doc", "object")
+	require.ErrorIs(t, f.Hosts[1].OpenFile("doc", os.O_RDWR).Lock(e2e.NonBlockingFlock), syscall.EWOULDBLOCK)
 	require.NoError(t, errors.Join(file.WriteAll([]byte("EDIT")), file.Close()))
-	f.waitForTree(tree{"doc": "object", "doc.conflict": "EDIT", "doc.bak": "base"})
+	f.WaitForTree(e2e.Tree{"doc": "object", "doc.conflict": "EDIT", "doc.bak": "base"})
 }
 
 func TestPutOnLockedHardLinkDuringExportOfTheOtherName(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("doc", "base")
-	require.NoError(t, f.hosts[0].openFile("doc", os.O_RDONLY).Lock(exclusiveFlock))
-	release := f.holdExports("other")
-	f.hosts[1].runScript("ln doc other")
-	f.waitForHeldRequests(true)
-	f.importObject("doc", "object")
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("doc", "base")
+	require.NoError(t, f.Hosts[0].OpenFile("doc", os.O_RDONLY).Lock(e2e.ExclusiveFlock))
+	release := f.HoldExports("other")
+	f.Hosts[1].RunScript("ln doc other")
+	f.WaitForHeldRequests(true)
+	f.ImportObject("doc", "object")
 	release()
-	f.waitForTree(tree{"doc": "object", "other": "base"})
-	f.hosts[1].runScript("printf edit >> other")
-	f.waitForTree(tree{"doc": "object", "other": "baseedit"})
-	require.ErrorIs(t, f.hosts[1].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+	f.WaitForTree(e2e.Tree{"doc": "object", "other": "base"})
+	f.Hosts[1].RunScript("printf edit >> other")
+	f.WaitForTree(e2e.Tree{"doc": "object", "other": "baseedit"})
+	require.ErrorIs(t, f.Hosts[1].OpenFile("doc", os.O_RDWR).Lock(e2e.NonBlockingFlock), syscall.EWOULDBLOCK)
 }

@@ -10,19 +10,20 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 func TestLockWaitIsInterruptedWhileTheGatewaysDoNotAnswer(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
-	f.hosts[1].runScript("printf base | tee queued free")
-	lock, holder := fileagent.Lock{Kind: fileagent.POSIX}, f.hosts[1].openFile("queued", os.O_RDWR)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[1].RunScript("printf base | tee queued free")
+	lock, holder := fileagent.Lock{Kind: fileagent.POSIX}, f.Hosts[1].OpenFile("queued", os.O_RDWR)
 	require.NoError(t, holder.Lock(lock))
-	waiter := f.startProcess(0)
-	queued := waiter.openFile("queued", os.O_RDWR)
+	waiter := f.StartProcess(0)
+	queued := waiter.OpenFile("queued", os.O_RDWR)
 	go queued.Lock(lock) //nolint:errcheck // Its process is killed.
-	f.waitForLockWaiters(1)
-	script := f.startSuspendedScript(formatPython(`
+	f.WaitForLockWaiters(1)
+	script := f.StartSuspendedScript(e2e.FormatPython(`
 descriptor = os.open("free", os.O_RDWR)
 os.chdir("/")
 del os.environ["PWD"]
@@ -32,26 +33,26 @@ signal.alarm(1)
 assert ctypes.CDLL(None, use_errno=True).flock(descriptor, fcntl.LOCK_EX) == -1
 assert os.strerror(ctypes.get_errno()) == "Interrupted system call", ctypes.get_errno()`))
 
-	host := f.cluster.Hosts[0]
-	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.cluster.Gateways)) // Only the replies are lost.
+	host := f.Cluster.Hosts[0]
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.Cluster.Gateways)) // Only the replies are lost.
 	startTime := time.Now()
-	require.NoError(t, errors.Join(waiter.Kill(), script.finishScript()))
+	require.NoError(t, errors.Join(waiter.Kill(), script.FinishScript()))
 	require.Less(t, time.Since(startTime), time.Minute, "the calls have waited for --timeout")
 	require.NoError(t, errors.Join(holder.Close(), host.SetBlockedPeers(t.Context(), nil, nil)))
 
 	lock.IsNonBlocking = true
-	for name, lock := range map[string]fileagent.Lock{"queued": lock, "free": nonBlockingFlock} {
-		file := f.hosts[0].openFile(name, os.O_RDWR)
-		f.waitUntil(func() error { return file.Lock(lock) })
+	for name, lock := range map[string]fileagent.Lock{"queued": lock, "free": e2e.NonBlockingFlock} {
+		file := f.Hosts[0].OpenFile(name, os.O_RDWR)
+		f.WaitUntil(func() error { return file.Lock(lock) })
 	}
 }
 
 // closeAfterLostLock runs firstCall, which must fail, on a descriptor whose lock has expired. It then closes the descriptor
 // as Java does, only after a successful unlock, and returns the error of the program's next write.
 func closeAfterLostLock(t *testing.T, firstCall string) error {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
-	f.hosts[0].writeFile("doc", "base")
-	script := f.startSuspendedScript(formatPython(`
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.Hosts[0].MustWriteFile("doc", "base")
+	script := f.StartSuspendedScript(e2e.FormatPython(`
 libc, descriptor = ctypes.CDLL(None), os.open("doc", os.O_RDWR)
 def unlock_file(): return libc.lockf(descriptor, os.F_ULOCK, ctypes.c_long(0))
 fcntl.lockf(descriptor, fcntl.LOCK_EX)
@@ -60,10 +61,10 @@ assert ` + firstCall + ` == -1
 if unlock_file() == 0:
     libc.close(descriptor)
 open("other", "w").close()`))
-	f.cluster.Hosts[0].Pause()
-	require.NoError(t, f.hosts[1].openFile("doc", os.O_RDWR).Lock(fileagent.Lock{Kind: fileagent.POSIX}))
-	f.cluster.Hosts[0].Resume()
-	return script.finishScript()
+	f.Cluster.Hosts[0].Pause()
+	require.NoError(t, f.Hosts[1].OpenFile("doc", os.O_RDWR).Lock(fileagent.Lock{Kind: fileagent.POSIX}))
+	f.Cluster.Hosts[0].Resume()
+	return script.FinishScript()
 }
 
 func TestUnlockSucceedsOnceItsCallerKnowsOfTheLostLock(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -14,15 +13,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 func TestLockPassesThroughMoreWaitersThanAHostHasCalls(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
-	f.hosts[1].writeFile("lock", "base")
-	lock := f.hosts[1].openFile("lock", os.O_RDWR)
-	require.NoError(t, lock.Lock(exclusiveFlock))
-	script := f.startSuspendedScript("ulimit -n 4096; " + formatPython(`
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.Hosts[1].MustWriteFile("lock", "base")
+	lock := f.Hosts[1].OpenFile("lock", os.O_RDWR)
+	require.NoError(t, lock.Lock(e2e.ExclusiveFlock))
+	script := f.StartSuspendedScript("ulimit -n 4096; " + e2e.FormatPython(`
 granted = []
 def pass_lock(descriptor):
     fcntl.flock(descriptor, fcntl.LOCK_EX)
@@ -35,26 +35,16 @@ suspend()
 for thread in threads:
     thread.join()
 assert len(granted) == len(threads)`))
-	f.waitForLockWaiters(1300)
-	require.NoError(t, errors.Join(lock.Close(), script.finishScript()))
-}
-
-func (f *fixture) waitForLockWaiters(expected int) {
-	f.t.Helper()
-	f.waitUntil(func() error {
-		if count := strings.Count(strings.ReplaceAll(f.runTool("locks", "list"), " ", ""), `"waiting":true`); count != expected {
-			return fmt.Errorf("%d lock requests wait, expected %d", count, expected)
-		}
-		return nil
-	})
+	f.WaitForLockWaiters(1300)
+	require.NoError(t, errors.Join(lock.Close(), script.FinishScript()))
 }
 
 func TestGrantAfterCloseOfAnotherDescriptorSavesGuardedFile(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
-	f.hosts[1].runScript("printf index > x.idx; printf old > x.dat")
-	index, firstByte := f.hosts[1].openFile("x.idx", os.O_RDWR), fileagent.Lock{Kind: fileagent.POSIX, Length: 1}
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[1].RunScript("printf index > x.idx; printf old > x.dat")
+	index, firstByte := f.Hosts[1].OpenFile("x.idx", os.O_RDWR), fileagent.Lock{Kind: fileagent.POSIX, Length: 1}
 	require.NoError(t, index.Lock(firstByte))
-	script := f.startSuspendedScript("export other=" + f.hosts[1].directory + "; " + formatPython(`
+	script := f.StartSuspendedScript("export other=" + f.Hosts[1].Directory + "; " + e2e.FormatPython(`
 index, data = os.open("x.idx", os.O_RDWR), os.open("x.dat", os.O_RDWR)
 def update_data():
     fcntl.lockf(index, fcntl.LOCK_EX, 1, 0)
@@ -69,28 +59,28 @@ os.close(second)
 open("closed", "w").close()
 thread.join()
 assert open(os.environ["other"] + "/x.dat").read() == "new"`))
-	f.waitForLockWaiters(1)
+	f.WaitForLockWaiters(1)
 	result := make(chan error, 1)
-	go func() { result <- script.finishScript() }()
-	f.waitForObject("closed", "")
+	go func() { result <- script.FinishScript() }()
+	f.WaitForObject("closed", "")
 	require.NoError(t, errors.Join(index.Unlock(firstByte), <-result))
 }
 
 // The home of a lease is random. Each holder is cut off from one gateway and locks a file of another, so about a third lose their lease.
 func TestReadFailsUnderLockThatTheHomeOfItsLeaseHasFreed(t *testing.T) {
 	const holderCount = 12
-	f := startPrivateCluster(t, devcluster.Config{Stores: 1, Hosts: holderCount + 1})
-	directories, successor := f.createLedDirectories(), f.hosts[holderCount]
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Stores: 1, Hosts: holderCount + 1})
+	directories, successor := f.CreateLedDirectories(), f.Hosts[holderCount]
 	var holders errgroup.Group
 	var lossCount atomic.Int32
 	for host := range holderCount {
-		path, blocked := fmt.Sprint(directories[(host+1)%3], "/doc-", host), f.cluster.Gateways[host%3:][:1]
-		successor.writeFile(path, "old")
-		held, next := f.hosts[host].openFile(path, os.O_RDWR), f.startProcess(holderCount).openFile(path, os.O_RDWR)
-		require.NoError(t, errors.Join(held.Lock(exclusiveFlock), f.cluster.Hosts[host].SetBlockedPeers(t.Context(), blocked, blocked)))
+		path, blocked := fmt.Sprint(directories[(host+1)%3], "/doc-", host), f.Cluster.Gateways[host%3:][:1]
+		successor.MustWriteFile(path, "old")
+		held, next := f.Hosts[host].OpenFile(path, os.O_RDWR), f.StartProcess(holderCount).OpenFile(path, os.O_RDWR)
+		require.NoError(t, errors.Join(held.Lock(e2e.ExclusiveFlock), f.Cluster.Hosts[host].SetBlockedPeers(t.Context(), blocked, blocked)))
 		holders.Go(func() error {
 			// A holder that keeps its lock for two lease durations has a home that it can reach.
-			for deadline := time.Now().Add(20 * time.Second); next.Lock(nonBlockingFlock) != nil; time.Sleep(pollInterval) {
+			for deadline := time.Now().Add(20 * time.Second); next.Lock(e2e.NonBlockingFlock) != nil; time.Sleep(e2e.PollInterval) {
 				if time.Now().After(deadline) {
 					return nil
 				}

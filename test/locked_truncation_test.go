@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 func TestRecordSaveKeepsAnotherLockHoldersTruncation(t *testing.T) {
 	for name, variant := range map[string]struct{ afterTruncation, writeRecord, expected string }{
@@ -10,8 +14,8 @@ func TestRecordSaveKeepsAnotherLockHoldersTruncation(t *testing.T) {
 		"later truncation": {`os.ftruncate(second, 1)`, `os.pwrite(first, b"a", 0)`, "a"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.runPython(`
+			f := e2e.UseSharedCluster(t)
+			f.RunPython(`
 write_file(local + "table", b"ABCCCC")
 first, second = (os.open(directory + "table", os.O_RDWR) for directory in (local, remote))
 mapping = mmap.mmap(first, 1)
@@ -25,7 +29,7 @@ os.close(second)
 ` + variant.writeRecord + `
 os.fsync(first)
 require_equal((os.pread(first, 9, 0), os.fstat(first).st_size), (b"` + variant.expected + `", len("` + variant.expected + `")))`)
-			f.waitForTree(tree{"table": variant.expected})
+			f.WaitForTree(e2e.Tree{"table": variant.expected})
 		})
 	}
 }

@@ -8,21 +8,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
-var (
-	exclusiveFlock   = fileagent.Lock{Kind: fileagent.Flock}
-	nonBlockingFlock = fileagent.Lock{Kind: fileagent.Flock, IsNonBlocking: true}
-)
-
 func TestLocksExcludeOtherHostsAndHandOverTheLatestSave(t *testing.T) {
-	f := useSharedCluster(t)
+	f := e2e.UseSharedCluster(t)
 	for _, kind := range fileagent.LockKinds {
 		name := string(kind)
-		f.hosts[0].writeFile(name, "old")
-		holder, waiter := f.hosts[0].openFile(name, os.O_RDWR), f.hosts[1].openFile(name, os.O_RDWR)
-		requireHandleContent(t, waiter, "old")
+		f.Hosts[0].MustWriteFile(name, "old")
+		holder, waiter := f.Hosts[0].OpenFile(name, os.O_RDWR), f.Hosts[1].OpenFile(name, os.O_RDWR)
+		e2e.RequireHandleContent(t, waiter, "old")
 
 		shared := fileagent.Lock{Kind: kind, IsShared: true, IsNonBlocking: true}
 		require.NoError(t, errors.Join(holder.Lock(shared), waiter.Lock(shared), waiter.Unlock(shared)))
@@ -34,25 +30,25 @@ func TestLocksExcludeOtherHostsAndHandOverTheLatestSave(t *testing.T) {
 		go func() { acquired <- waiter.Lock(fileagent.Lock{Kind: kind}) }()
 		require.NoError(t, errors.Join(holder.WriteAll([]byte("newer")), holder.Close()))
 		require.NoError(t, <-acquired)
-		requireHandleContent(t, waiter, "newer")
+		e2e.RequireHandleContent(t, waiter, "newer")
 	}
 }
 
 func TestLockDowngradeIsASave(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].writeFile("data", "old")
-	file := f.hosts[0].openFile("data", os.O_RDWR)
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].MustWriteFile("data", "old")
+	file := f.Hosts[0].OpenFile("data", os.O_RDWR)
 	require.NoError(t, errors.Join(file.Lock(fileagent.Lock{Kind: fileagent.POSIX}), file.WriteAll([]byte("new"))))
 	require.NoError(t, file.Lock(fileagent.Lock{Kind: fileagent.POSIX, IsShared: true}))
-	f.hosts[1].requireContent("data", "new")
+	f.Hosts[1].RequireContent("data", "new")
 }
 
 func TestSavesOfDisjointLockedRangesMerge(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("table", "......")
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("table", "......")
 	var files []*fileagent.File
-	for index, host := range f.hosts {
-		file, offset := host.openFile("table", os.O_RDWR), int64(2*index)
+	for index, host := range f.Hosts {
+		file, offset := host.OpenFile("table", os.O_RDWR), int64(2*index)
 		require.NoError(t, file.Lock(fileagent.Lock{Kind: fileagent.POSIX, IsNonBlocking: true, Offset: offset, Length: 2}))
 		require.NoError(t, file.WriteRange(offset, []byte{byte('a' + index)}))
 		files = append(files, file)
@@ -60,21 +56,21 @@ func TestSavesOfDisjointLockedRangesMerge(t *testing.T) {
 	for _, file := range files {
 		require.NoError(t, file.Close())
 	}
-	f.waitForTree(tree{"table": "a.b.c."})
+	f.WaitForTree(e2e.Tree{"table": "a.b.c."})
 }
 
 func TestLockSurvivesRenameImportAndObjectDelete(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].runScript("mkdir a b; printf file > a/old")
-	holder := f.startProcess(0).openFile("a/old", os.O_RDWR)
-	require.NoError(t, holder.Lock(exclusiveFlock))
-	f.hosts[1].runScript("mv a/old b/new; mv b c; rmdir a")
-	f.waitForTree(tree{"c/new": "file"})
-	f.deleteObject("c/new")
-	f.waitForTree(tree{"c/": ""})
-	f.importObject("c/new", "object")
-	contender := f.hosts[1].openFile("c/new", os.O_RDWR)
-	require.ErrorIs(t, contender.Lock(nonBlockingFlock), syscall.EAGAIN)
-	require.NoError(t, holder.Unlock(exclusiveFlock))
-	require.NoError(t, contender.Lock(nonBlockingFlock))
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].RunScript("mkdir a b; printf file > a/old")
+	holder := f.StartProcess(0).OpenFile("a/old", os.O_RDWR)
+	require.NoError(t, holder.Lock(e2e.ExclusiveFlock))
+	f.Hosts[1].RunScript("mv a/old b/new; mv b c; rmdir a")
+	f.WaitForTree(e2e.Tree{"c/new": "file"})
+	f.DeleteObject("c/new")
+	f.WaitForTree(e2e.Tree{"c/": ""})
+	f.ImportObject("c/new", "object")
+	contender := f.Hosts[1].OpenFile("c/new", os.O_RDWR)
+	require.ErrorIs(t, contender.Lock(e2e.NonBlockingFlock), syscall.EAGAIN)
+	require.NoError(t, holder.Unlock(e2e.ExclusiveFlock))
+	require.NoError(t, contender.Lock(e2e.NonBlockingFlock))
 }

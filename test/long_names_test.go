@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 var (
@@ -17,26 +18,26 @@ var (
 )
 
 func TestLongDirectoryNameIsRefusedOnMinIO(t *testing.T) {
-	f := startMinIOCluster(t)
-	host := f.hosts[0]
+	f := e2e.StartMinIOCluster(t)
+	host := f.Hosts[0]
 	require.NoError(t, host.Mkdir(longestPortableName))
 	require.ErrorIs(t, host.Mkdir(unportableName), syscall.ENAMETOOLONG)
 	require.ErrorIs(t, host.Rename(longestPortableName, unportableName), syscall.ENAMETOOLONG)
-	host.writeFile(unportableName, "file")
+	host.MustWriteFile(unportableName, "file")
 }
 
 func TestLongFileNameIsRefusedOnSeaweedFS(t *testing.T) {
-	f := startSeaweedFSCluster(t, func(*fixture) {})
-	host := f.hosts[0]
-	host.writeFile(longestPortableName, "file")
+	f := e2e.StartSeaweedFSCluster(t, func(*e2e.Fixture) {})
+	host := f.Hosts[0]
+	host.MustWriteFile(longestPortableName, "file")
 	require.ErrorIs(t, host.WriteFile(unportableName, []byte("file")), syscall.ENAMETOOLONG)
 	require.ErrorIs(t, host.Rename(longestPortableName, unportableName), syscall.ENAMETOOLONG)
-	require.Contains(t, host.runScript("LC_ALL=C ln n* "+unportableName+" 2>&1 || true"), "too long")
+	require.Contains(t, host.RunScript("LC_ALL=C ln n* "+unportableName+" 2>&1 || true"), "too long")
 
-	file := host.startWrite(longestPortableName, os.O_WRONLY, "edit")
-	f.putObject(longestPortableName, "object")
+	file := host.StartWrite(longestPortableName, os.O_WRONLY, "edit")
+	f.PutObject(longestPortableName, "object")
 	require.NoError(t, file.Close())
-	f.runTool("sync", f.directory)
-	require.Len(t, host.runScript("ls *.conflict-*"), keymap.MaxPortableNameBytes)
+	f.RunTool("sync", f.Directory)
+	require.Len(t, host.RunScript("ls *.conflict-*"), keymap.MaxPortableNameBytes)
 	require.NoError(t, host.Mkdir(unportableName))
 }

@@ -9,18 +9,19 @@ import (
 	"github.com/tidwall/gjson"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestConflictCopyFromALostDirectoryReplacesNoFileOfTheRoot(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 2, Stores: 1, GatewayArgs: longLease})
-	f.hosts[0].runScript("mkdir job next; echo -n root > ../index.db; echo -n old > job/index.db")
-	file := f.hosts[0].startWrite("job/index.db", os.O_WRONLY, "new")
-	f.hosts[1].runScript("rm -r job; ln -s next job")
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 2, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[0].RunScript("mkdir job next; echo -n root > ../index.db; echo -n old > job/index.db")
+	file := f.Hosts[0].StartWrite("job/index.db", os.O_WRONLY, "new")
+	f.Hosts[1].RunScript("rm -r job; ln -s next job")
 	require.NoError(t, file.Close())
 
-	copyPath := gjson.Get(f.runTool("conflicts", "list", "--json"), "@dig:path|0").String()
-	output, err := exec.Command(f.cluster.Config.Binary, "conflicts", "resolve", copyPath, "--keep", "copy", "--cluster", f.cluster.InfoPath()).CombinedOutput()
+	copyPath := gjson.Get(f.RunTool("conflicts", "list", "--json"), "@dig:path|0").String()
+	output, err := exec.Command(f.Cluster.Config.Binary, "conflicts", "resolve", copyPath, "--keep", "copy", "--cluster", f.Cluster.InfoPath()).CombinedOutput()
 	require.Error(t, err, "%s", output)
 	require.Contains(t, string(output), "is not its original")
-	require.Equal(t, "rootnew", f.hosts[0].runScript("cat ../index.db ../index.conflict-*"))
+	require.Equal(t, "rootnew", f.Hosts[0].RunScript("cat ../index.db ../index.conflict-*"))
 }

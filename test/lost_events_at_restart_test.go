@@ -8,76 +8,71 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // startClusterWithQueuedCheck returns a cluster that has lost the event of the PUT of "new" to doc, which a host has looked up since.
-func startClusterWithQueuedCheck(t *testing.T) *fixture {
+func startClusterWithQueuedCheck(t *testing.T) *e2e.Fixture {
 	f := startClusterWithoutScan(t)
-	f.importObject("doc", "old")
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
-	f.putObject("doc", "new")
-	f.setStoreFaults(control.Faults{})
-	f.hosts[0].runScript("stat doc")
+	f.ImportObject("doc", "old")
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	f.PutObject("doc", "new")
+	f.SetStoreFaults(control.Faults{})
+	f.Hosts[0].RunScript("stat doc")
 	return f
-}
-
-// waitForMeasuredFeed ends the time after a start in which each lookup checks the bucket.
-func (f *fixture) waitForMeasuredFeed() {
-	f.t.Helper()
-	f.waitForClusterStatus(func(report *admin.Status) bool { return report.ImportLagSeconds > 0 })
 }
 
 func TestGatewayChecksUsedNamesBeforeItStops(t *testing.T) {
 	f := startClusterWithQueuedCheck(t)
-	f.cluster.Gateways[0].Stop()
-	require.NoError(t, f.cluster.Gateways[0].Restart(t.Context()))
-	f.waitForMeasuredFeed()
-	f.hosts[0].requireContent("doc", "new")
+	f.Cluster.Gateways[0].Stop()
+	require.NoError(t, f.Cluster.Gateways[0].Restart(t.Context()))
+	f.WaitForMeasuredFeed()
+	f.Hosts[0].RequireContent("doc", "new")
 }
 
 func TestCheckOfALostEventSurvivesTheCrashOfItsGateway(t *testing.T) {
 	f := startClusterWithQueuedCheck(t)
-	f.applyToGateways(control.Rule{
-		Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc",
+	f.ApplyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "doc",
 	})
-	f.restartFirstGateway()
-	f.waitForHeldRequests(true) // No host has looked the name up again.
-	f.setStoreFaults(control.Faults{})
-	f.waitForOutput(f.hosts[0], "cat doc", "new")
+	f.RestartFirstGateway()
+	f.WaitForHeldRequests(true) // No host has looked the name up again.
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForOutput(f.Hosts[0], "cat doc", "new")
 }
 
 func TestCheckOfALostEventSurvivesTheCrashOfItsHostAndItsGateway(t *testing.T) {
 	f := startClusterWithQueuedCheck(t)
-	f.waitUntil(func() error {
-		return checkMetric(f.cluster.Info.Gateways[0].DebugAddress, "duplexfs_unstored_name_checks", 0)
+	f.WaitUntil(func() error {
+		return e2e.CheckMetric(f.Cluster.Info.Gateways[0].DebugAddress, "duplexfs_unstored_name_checks", 0)
 	})
-	f.cluster.Hosts[0].Kill()
-	f.applyToGateways(control.Rule{
-		Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "doc",
+	f.Cluster.Hosts[0].Kill()
+	f.ApplyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "doc",
 	})
-	f.restartFirstGateway()
-	f.waitForHeldRequests(true) // No host is running.
-	f.setStoreFaults(control.Faults{})
-	require.NoError(t, f.cluster.RestartAll(t.Context()))
-	f.waitForOutput(f.startProcess(0), "cat doc", "new")
+	f.RestartFirstGateway()
+	f.WaitForHeldRequests(true) // No host is running.
+	f.SetStoreFaults(control.Faults{})
+	require.NoError(t, f.Cluster.RestartAll(t.Context()))
+	f.WaitForOutput(f.StartProcess(0), "cat doc", "new")
 }
 
 func TestChecksBeyondTheirRateDelayNoLookupAndAreReported(t *testing.T) {
-	f := startMinimalCluster(t, "--check-rate=1")
-	f.waitForMeasuredFeed()
+	f := e2e.StartMinimalCluster(t, "--check-rate=1")
+	f.WaitForMeasuredFeed()
 	const lookUpAbsentNames = "for index in $(seq 200); do test ! -e absent$index; done"
-	f.runTool("import", f.directory) // The check of a host's own listing would cover all the names.
-	f.hosts[0].runScript(lookUpAbsentNames)
-	f.waitUntil(func() error {
-		return checkMetric(f.cluster.Info.Gateways[0].DebugAddress, "duplexfs_unstored_name_checks", 0)
+	f.RunTool("import", f.Directory) // The check of a host's own listing would cover all the names.
+	f.Hosts[0].RunScript(lookUpAbsentNames)
+	f.WaitUntil(func() error {
+		return e2e.CheckMetric(f.Cluster.Info.Gateways[0].DebugAddress, "duplexfs_unstored_name_checks", 0)
 	})
-	f.restartFirstGateway() // It makes the checks due.
-	f.waitForClusterStatus(func(report *admin.Status) bool {
+	f.RestartFirstGateway() // It makes the checks due.
+	f.WaitForClusterStatus(func(report *admin.Status) bool {
 		return strings.Contains(strings.Join(report.Actions, "\n"), "Raise --check-rate, which is 1,")
 	})
-	f.applyToGateways(control.Rule{
+	f.ApplyToGateways(control.Rule{
 		Action: control.Hold, Operations: []string{"HeadObject", "ListObjectVersions"},
-		KeyPrefix: f.bucket.Prefix + "absent",
+		KeyPrefix: f.Bucket.Prefix + "absent",
 	})
-	f.hosts[0].runScript(lookUpAbsentNames)
+	f.Hosts[0].RunScript(lookUpAbsentNames)
 }

@@ -6,30 +6,32 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestLosingRenameOfALinkLeavesTheLocksOfItsOtherName(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].writeFile("ledger", "base")
-	file := f.hosts[0].openFile("ledger", os.O_RDWR)
-	f.importObject("latest", "object")
-	f.hosts[0].runScript("ln -f ledger latest")
-	f.hosts[0].requireContent("latest", "object")
-	require.NoError(t, file.Lock(exclusiveFlock))
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].MustWriteFile("ledger", "base")
+	file := f.Hosts[0].OpenFile("ledger", os.O_RDWR)
+	f.ImportObject("latest", "object")
+	f.Hosts[0].RunScript("ln -f ledger latest")
+	f.Hosts[0].RequireContent("latest", "object")
+	require.NoError(t, file.Lock(e2e.ExclusiveFlock))
 }
 
 func TestStaleUnlinkKeepsThePutThatWonALockedRename(t *testing.T) {
 	for name, script := range map[string]string{"plain source": "true", "linked source": "ln tmp link"} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.importObject("doc", "base")
-			archiver := f.startProcess(2)
-			archiver.requireContent("doc", "base")
-			f.createLockedFile("tmp")
-			f.hosts[0].runScript(script)
-			f.importObject("doc", "object")
-			require.NoError(t, errors.Join(f.hosts[1].openFile("doc", os.O_RDONLY).Lock(exclusiveFlock), f.hosts[0].Rename("tmp", "doc"), archiver.Unlink("doc")))
-			f.hosts[0].runScript("grep -qx object doc.conflict-*")
+			f := e2e.UseSharedCluster(t)
+			f.ImportObject("doc", "base")
+			archiver := f.StartProcess(2)
+			archiver.RequireContent("doc", "base")
+			createLockedFile(f, "tmp")
+			f.Hosts[0].RunScript(script)
+			f.ImportObject("doc", "object")
+			require.NoError(t, errors.Join(f.Hosts[1].OpenFile("doc", os.O_RDONLY).Lock(e2e.ExclusiveFlock), f.Hosts[0].Rename("tmp", "doc"), archiver.Unlink("doc")))
+			f.Hosts[0].RunScript("grep -qx object doc.conflict-*")
 		})
 	}
 }

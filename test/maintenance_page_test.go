@@ -11,6 +11,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // serveMaintenancePage answers as a web server does that has one static file for every path.
@@ -36,27 +38,27 @@ func TestMaintenancePageIsNotImported(t *testing.T) {
 
 func appendDuringMaintenance(t *testing.T, servePage http.HandlerFunc) {
 	const outageDuration = 3 * time.Second
-	f, proxy := startProxiedCluster(t)
-	f.importObject("journal", "first")
-	f.runTool("sync", f.directory)
-	proxy.setHandler(servePage)
-	timer := time.AfterFunc(outageDuration, proxy.resetHandler)
+	f, proxy := e2e.StartProxiedCluster(t)
+	f.ImportObject("journal", "first")
+	f.RunTool("sync", f.Directory)
+	proxy.SetHandler(servePage)
+	timer := time.AfterFunc(outageDuration, proxy.ResetHandler)
 	defer timer.Stop()
-	f.hosts[0].runScript("exec 3<>journal; cat <&3; printf ' second' >&3")
-	proxy.resetHandler()
-	require.NoError(t, f.syncAndCompare(tree{"journal": "first second"}))
+	f.Hosts[0].RunScript("exec 3<>journal; cat <&3; printf ' second' >&3")
+	proxy.ResetHandler()
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"journal": "first second"}))
 }
 
 // The page answers only the requests for one key, so the gateway keeps its contact with the bucket.
 func TestPlainTextPageFromAnotherBucketIsNotImported(t *testing.T) {
-	f, proxy := startProxiedCluster(t)
+	f, proxy := e2e.StartProxiedCluster(t)
 	for key, pageVersion := range map[string]string{"unversioned-page": "", "versioned-page": "2"} {
-		f.importObject(key, "first")
-		f.runTool("sync", f.directory)
+		f.ImportObject(key, "first")
+		f.RunTool("sync", f.Directory)
 		var requestCount atomic.Int32
-		proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
-			if !isRequestTo(request, http.MethodHead, key) && !isRequestTo(request, http.MethodGet, key) || requestCount.Add(1) > 4 {
-				proxy.store.ServeHTTP(writer, request)
+		proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
+			if !e2e.IsRequestTo(request, http.MethodHead, key) && !e2e.IsRequestTo(request, http.MethodGet, key) || requestCount.Add(1) > 4 {
+				proxy.Store.ServeHTTP(writer, request)
 				return
 			}
 			writer.Header().Set("Content-Type", "text/plain")
@@ -66,8 +68,8 @@ func TestPlainTextPageFromAnotherBucketIsNotImported(t *testing.T) {
 			}
 			servePageFromAnotherBucket(writer, request)
 		})
-		f.waitUntil(func() error {
-			if content, err := f.hosts[0].tryScript("cat <> " + key); err == nil { // A writer starts from the bucket's current version.
+		f.WaitUntil(func() error {
+			if content, err := f.Hosts[0].TryScript("cat <> " + key); err == nil { // A writer starts from the bucket's current version.
 				require.Equal(t, "first", content)
 			}
 			if count := requestCount.Load(); count <= 4 {
@@ -75,41 +77,41 @@ func TestPlainTextPageFromAnotherBucketIsNotImported(t *testing.T) {
 			}
 			return nil
 		})
-		f.hosts[0].requireContent(key, "first")
+		f.Hosts[0].RequireContent(key, "first")
 	}
 }
 
 func TestMaintenancePageRemovesNoGateway(t *testing.T) {
-	f, proxy := startProxiedCluster(t)
-	f.runTool("sync", f.directory)
-	proxy.setHandler(servePageFromAnotherBucket)
-	proxy.waitForRequests(f, 3, isOwnershipRequest)
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
-		if isOwnershipRequest(request) {
-			proxy.store.ServeHTTP(writer, request)
+	f, proxy := e2e.StartProxiedCluster(t)
+	f.RunTool("sync", f.Directory)
+	proxy.SetHandler(servePageFromAnotherBucket)
+	proxy.WaitForRequests(f, 3, e2e.IsOwnershipRequest)
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if e2e.IsOwnershipRequest(request) {
+			proxy.Store.ServeHTTP(writer, request)
 		} else {
 			servePageFromAnotherBucket(writer, request)
 		}
 	})
-	f.restartFirstGateway() // A gateway looks for its removal after its first read of each version of the record.
-	proxy.waitForRequests(f, 3, func(request *http.Request) bool { return strings.Contains(request.URL.Path, "/removed/") })
-	proxy.resetHandler()
-	require.True(t, f.cluster.Gateways[0].IsRunning())
-	f.hosts[0].writeFile("doc", "saved")
-	f.waitForTree(tree{"doc": "saved"})
+	f.RestartFirstGateway() // A gateway looks for its removal after its first read of each version of the record.
+	proxy.WaitForRequests(f, 3, func(request *http.Request) bool { return strings.Contains(request.URL.Path, "/removed/") })
+	proxy.ResetHandler()
+	require.True(t, f.Cluster.Gateways[0].IsRunning())
+	f.Hosts[0].MustWriteFile("doc", "saved")
+	f.WaitForTree(e2e.Tree{"doc": "saved"})
 }
 
 func TestHTMLObjectsAreServed(t *testing.T) {
-	f, _ := startProxiedCluster(t)
+	f, _ := e2e.StartProxiedCluster(t)
 	putPage := func(key, body string) {
-		_, err := f.bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
-			Bucket: f.bucket.Bucket, Key: f.bucket.GetFullKey(key), Body: strings.NewReader(body), ContentType: new("text/html"),
+		_, err := f.Bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), Body: strings.NewReader(body), ContentType: new("text/html"),
 		})
 		require.NoError(t, err)
 	}
-	f.runWithoutVersioning(func() { putPage("unversioned", "<html>") })
+	runWithoutVersioning(f, func() { putPage("unversioned", "<html>") })
 	putPage("versioned", "<html>")
-	require.NoError(t, f.syncAndCompare(tree{"unversioned": "<html>", "versioned": "<html>"}))
-	f.hosts[0].runScript("printf '</html>' | tee -a unversioned versioned; mv versioned moved")
-	require.NoError(t, f.syncAndCompare(tree{"unversioned": "<html></html>", "moved": "<html></html>"}))
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"unversioned": "<html>", "versioned": "<html>"}))
+	f.Hosts[0].RunScript("printf '</html>' | tee -a unversioned versioned; mv versioned moved")
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"unversioned": "<html></html>", "moved": "<html></html>"}))
 }

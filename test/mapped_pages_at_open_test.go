@@ -1,11 +1,15 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 // A write-back drops the mapper's pages, so one that is still cached shows that the open has not waited for all of them.
 func TestOpenStartsNoWriteBackOfAHandleWithAHiddenWrite(t *testing.T) {
-	f := useSharedCluster(t)
-	f.runPython(`
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
 import ctypes, subprocess
 page_count = 256
 size = page_count * mmap.PAGESIZE

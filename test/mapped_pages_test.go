@@ -1,9 +1,13 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 func TestPageDirtiedDuringLockWaitKeepsTheHoldersRecord(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 write_file(remote + "table", b"0:old   1:old   ")
 holder, descriptor = os.open(remote + "table", os.O_RDWR), os.open(local + "table", os.O_RDWR)
 mapping = mmap.mmap(descriptor, 16)
@@ -23,7 +27,7 @@ require_equal(read_file(remote + "table"), b"0:local 1:remote")`)
 }
 
 func TestMsyncOfOnePageKeepsAMergedRecordInAnother(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 PAGE = mmap.PAGESIZE
 write_file(remote + "table", b"." * 2 * PAGE)
 other, descriptor = os.open(remote + "table", os.O_RDWR), os.open(local + "table", os.O_RDWR)
@@ -41,7 +45,7 @@ require_equal(read_file(remote + "table").replace(b".", b""), b"locallocalremote
 }
 
 func TestForksOfTwoHostsCountInOneMappedPage(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 FORK_COUNT, INCREMENT_COUNT = 4, 60
 
 def run_host(directory):
@@ -63,7 +67,7 @@ require_equal((os.listdir(local), read_file(local + "counters")), (["counters"],
 }
 
 func TestMappedHeaderKeepsAnotherHostsAppend(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 write_file(remote + "queue", b"header")
 descriptor = os.open(local + "queue", os.O_RDWR)
 mapping = mmap.mmap(descriptor, 6)
@@ -78,7 +82,7 @@ require_equal(read_file(remote + "queue"), b"Header item")`)
 }
 
 func TestWriteBackKeepsWritesToTheSamePage(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 def store_counter():
     while not is_finished[0]:
         mapping[0] = mapping[0] % 200 + 1
@@ -135,7 +139,7 @@ const clearByWrite = `clear_byte = lambda offset: os.pwrite(descriptor, b"\0", o
 // A process with an io_uring writes through the page cache without O_SYNC, as all do before Linux 6.6.
 func TestWriteBackOfAnotherThreadKeepsACachedWrite(t *testing.T) {
 	skipWithoutRings(t)
-	useSharedCluster(t).runPython(ringDefinitions + clearByWrite + "; ring, open_flags = Ring(), 0" + concurrentChangeProgram)
+	e2e.UseSharedCluster(t).RunPython(ringDefinitions + clearByWrite + "; ring, open_flags = Ring(), 0" + concurrentChangeProgram)
 }
 
 func TestWriteBackOfAnotherThreadKeepsAWriteOrAHole(t *testing.T) {
@@ -146,7 +150,7 @@ func TestWriteBackOfAnotherThreadKeepsAWriteOrAHole(t *testing.T) {
 		"hole with O_SYNC":  punch + "; open_flags = os.O_SYNC",
 		"hole":              punch + "; open_flags = 0",
 	} {
-		t.Run(name, func(t *testing.T) { useSharedCluster(t).runPython(definitions + concurrentChangeProgram) })
+		t.Run(name, func(t *testing.T) { e2e.UseSharedCluster(t).RunPython(definitions + concurrentChangeProgram) })
 	}
 }
 
@@ -159,7 +163,7 @@ func TestMappedStoreRestoresAByteThatAnotherCallChanged(t *testing.T) {
 	} {
 		for _, flags := range []string{"0", "os.O_DSYNC"} {
 			t.Run(name+" with "+flags, func(t *testing.T) {
-				useSharedCluster(t).runPython(`
+				e2e.UseSharedCluster(t).RunPython(`
 import ctypes
 write_file(local + "table", b"record")
 descriptor = os.open(local + "table", os.O_RDWR | ` + flags + `)
@@ -175,7 +179,7 @@ require_equal(read_file(remote + "table"), b"Record")`)
 }
 
 func TestMappingLargerThanThePageCopiesIsSaved(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 SIZE = 80 << 20
 descriptor = os.open(local + "image", os.O_RDWR | os.O_CREAT)
 os.ftruncate(descriptor, SIZE)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // mappedRewrites lets two hosts rewrite doc from one revision, each under a lock on a file of its own.
@@ -37,10 +38,10 @@ func TestMappedRewritesUnderUnrelatedLocksAreNotMixed(t *testing.T) {
 	} {
 		for lockName, lockLength := range map[string]string{"whole-file": "0", "record": "1"} {
 			t.Run(name+"/"+lockName, func(t *testing.T) {
-				f := useSharedCluster(t)
+				f := e2e.UseSharedCluster(t)
 				call := `race_rewrites(b"` + contents[0] + `", b"` + contents[1] + `", ` + lockLength + `)`
-				f.runPython(mappedRewrites + strings.ReplaceAll(call, unchangedPages, `" + b"A" * 65536 + b"`))
-				f.waitForTree(tree{"doc": contents[0], "doc.conflict": contents[1]})
+				f.RunPython(mappedRewrites + strings.ReplaceAll(call, unchangedPages, `" + b"A" * 65536 + b"`))
+				f.WaitForTree(e2e.Tree{"doc": contents[0], "doc.conflict": contents[1]})
 			})
 		}
 	}
@@ -49,7 +50,7 @@ func TestMappedRewritesUnderUnrelatedLocksAreNotMixed(t *testing.T) {
 func TestMappedRecordsMergeInOnePageOnlyUnderOneLockFile(t *testing.T) {
 	for name, arguments := range map[string]string{"one-lock-file": `("index", "index"), 1`, "two-pages": `("first", "second"), 65536`} {
 		t.Run(name, func(t *testing.T) {
-			useSharedCluster(t).runPython(`
+			e2e.UseSharedCluster(t).RunPython(`
 lock_names, distance = ` + arguments + `
 write_file(local + "table", b"." * (distance + 1))
 barrier = threading.Barrier(2, timeout=120)
@@ -72,8 +73,8 @@ func TestMappedStoreMergesWithTheHoldersSecondDescriptor(t *testing.T) {
 	for _, locked := range []string{"header", "lock"} {
 		t.Run(locked, func(t *testing.T) {
 			// Other tests call syncfs on the shared mounts, which would write the page back before the pwrite.
-			f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
-			f.runPython(`
+			f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+			f.RunPython(`
 write_file(local + "table", b"...")
 header, record, lock = (os.open(local + name, os.O_RDWR | os.O_CREAT) for name in ("table", "table", "lock"))
 mapping = mmap.mmap(header, 1)
@@ -82,7 +83,7 @@ mapping[:] = b"H"
 os.pwrite(record, b"R", 2)
 os.close(record)
 mapping.flush()`)
-			f.waitForTree(tree{"table": "H.R", "lock": ""})
+			f.WaitForTree(e2e.Tree{"table": "H.R", "lock": ""})
 		})
 	}
 }

@@ -6,20 +6,22 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestSyncReturnsAfterChmodOfDirectoryWhoseKeyHasABody(t *testing.T) {
-	f := useSharedCluster(t)
-	f.putObject("folder/", "body")
-	f.waitForOutput(f.hosts[0], "cat folder/%s3object", "body")
-	f.hosts[0].runScript("chmod 700 folder")
-	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
+	f := e2e.UseSharedCluster(t)
+	f.PutObject("folder/", "body")
+	f.WaitForOutput(f.Hosts[0], "cat folder/%s3object", "body")
+	f.Hosts[0].RunScript("chmod 700 folder")
+	ctx, cancel := context.WithTimeout(t.Context(), e2e.ConditionTimeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, f.cluster.Config.Binary, "sync", f.directory, "--cluster", f.cluster.InfoPath()).CombinedOutput()
+	output, err := exec.CommandContext(ctx, f.Cluster.Config.Binary, "sync", f.Directory, "--cluster", f.Cluster.InfoPath()).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	f.waitForObject("folder/", "body")
+	f.WaitForObject("folder/", "body")
 
-	f.hosts[0].runScript("rm folder/%s3object")
-	f.runTool("sync", f.directory)
-	require.Equal(t, "0040700", f.headObject("folder/").Metadata["file-permissions"])
+	f.Hosts[0].RunScript("rm folder/%s3object")
+	f.RunTool("sync", f.Directory)
+	require.Equal(t, "0040700", f.HeadObject("folder/").Metadata["file-permissions"])
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // Each command mounts override on container/settings. A container runtime mounts on a descriptor.
@@ -21,9 +22,9 @@ assert libc.mount(b"override", b"/proc/self/fd/%d" % target, None, ctypes.c_ulon
 func TestOpensAndSavesDoNotUncoverAMaskedFile(t *testing.T) {
 	for name, mask := range maskCommands {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.runInMountNamespace(`echo shared > $volume/settings; echo private > override; mkdir container
-				mount --bind $volume container; ` + mask + `
+			f := e2e.UseSharedCluster(t)
+			runInMountNamespace(f, `echo shared > $volume/settings; echo private > override; mkdir container
+				mount --bind $volume container; `+mask+`
 				exec 5< $volume/settings 6< $volume/settings; [ "$(cat container/settings)" = private ]
 				echo rewritten > $remote/settings
 				[ "$(stat -c %s $volume/settings)" = 10 ]
@@ -37,11 +38,11 @@ func TestOpensAndSavesDoNotUncoverAMaskedFile(t *testing.T) {
 
 // Not every kernel drops an entry after EIO.
 func TestLookupThatTimesOutDoesNotUncoverAMaskedFile(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
-	f.hosts[1].runScript("mkdir volume; echo shared > volume/settings")
-	f.hosts[0] = f.addHostWithShortTimeout()
-	container := f.startSuspendedScript(`export volume=$PWD/volume; cd ` + t.TempDir() + `; ` + formatPython(`
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[1].RunScript("mkdir volume; echo shared > volume/settings")
+	f.Hosts[0] = f.AddHostWithShortTimeout()
+	container := f.StartSuspendedScript(`export volume=$PWD/volume; cd ` + t.TempDir() + `; ` + e2e.FormatPython(`
 import subprocess
 libc, CLONE_NEWNS, volume = ctypes.CDLL(None), 0x20000, os.environ["volume"]
 assert libc.unshare(CLONE_NEWNS) == 0
@@ -52,16 +53,16 @@ suspend()
 while subprocess.run("cat container/settings > content", shell=True).returncode != 0:
     pass
 assert open("content").read() == "private\n"`))
-	f.cluster.Gateways[0].Pause()
-	_, err := f.hosts[0].Stat("volume/settings")
+	f.Cluster.Gateways[0].Pause()
+	_, err := f.Hosts[0].Stat("volume/settings")
 	require.Error(t, err)
-	f.cluster.Gateways[0].Resume()
-	require.NoError(t, container.finishScript())
+	f.Cluster.Gateways[0].Resume()
+	require.NoError(t, container.FinishScript())
 }
 
 // An open through /proc, like one through a bind-mounted file, has no lookup that could give it its own kernel inode.
 func TestReopenOfAMappedFileNeverGetsTheMappedRevision(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 write_file(local + "doc", b"older")
 older = os.open(local + "doc", os.O_RDONLY)
 with mmap.mmap(older, 0, access=mmap.ACCESS_COPY) as mapping:

@@ -11,14 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestMigrationGuideRefusesAFileThatItsCopyWouldOpen(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
 	guide, err := os.ReadFile("../docs/migration.md")
 	require.NoError(t, err)
-	source, target := t.TempDir(), filepath.Join(f.cluster.Hosts[0].MountPath, f.directory)
-	paths := strings.NewReplacer("/nfs/claims", source, "/mnt/claims", target, "duplexfs", f.cluster.Config.Binary)
+	source, target := t.TempDir(), filepath.Join(f.Cluster.Hosts[0].MountPath, f.Directory)
+	paths := strings.NewReplacer("/nfs/claims", source, "/mnt/claims", target, "duplexfs", f.Cluster.Config.Binary)
 	commands := regexp.MustCompile(`(?m)^(.*&&\n)?.*rsync -.*$`).FindAllString(string(guide), -1)
 	require.Len(t, commands, 2, "the copy and its check")
 	runScript := func(script string) (string, error) {

@@ -8,20 +8,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestOpenDirectoriesShareAMemoryLimit(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
 	var uploads errgroup.Group
 	uploads.SetLimit(8)
 	for index := range 4000 {
 		uploads.Go(func() error {
-			f.putObject(fmt.Sprintf("%0200d", index), "")
+			f.PutObject(fmt.Sprintf("%0200d", index), "")
 			return nil
 		})
 	}
 	require.NoError(t, uploads.Wait())
-	f.runPython(fmt.Sprintf(`
+	f.RunPython(fmt.Sprintf(`
 expected = [str(index).zfill(200) for index in range(4000)]
 while os.listdir(local) != expected:
     time.sleep(0.1)
@@ -32,11 +33,11 @@ resident_bytes = int(read_file("/proc/%d/statm").split()[1]) * mmap.PAGESIZE
 assert resident_bytes < 300 << 20, resident_bytes
 os.unlink(local + expected[0])
 for listing in listings[::30]:
-    require_equal([entry.name for entry in listing], expected[1:])`, f.cluster.Hosts[0].PID()))
+    require_equal([entry.name for entry in listing], expected[1:])`, f.Cluster.Hosts[0].PID()))
 }
 
 func TestWritesThatAreTooSparseToJoinAreRefused(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 def count_writes(stride):
     descriptor = os.open(local + "sparse", os.O_RDWR | os.O_CREAT)
     os.unlink(local + "sparse")
@@ -52,7 +53,7 @@ require_equal([count_writes(256 << 10), count_writes(4096)], [32768, 33000])`)
 }
 
 func TestInodeNumbersFitADouble(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 for index in range(50):
     os.mkdir(f"{local}{index}")
 numbers = [os.stat(entry.path).st_ino for entry in os.scandir(remote)]

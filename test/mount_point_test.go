@@ -13,29 +13,30 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // mountPoint is a local directory with a file named "local", on which a test starts mounts of its own.
 type mountPoint struct {
-	*fixture
+	*e2e.Fixture
 	path string
 }
 
 func newMountPoint(t *testing.T) *mountPoint {
-	skipUnlessRoot(t)
-	m := &mountPoint{startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1}), t.TempDir()}
-	m.hosts[0].writeFile("doc", "content")
+	e2e.SkipUnlessRoot(t)
+	m := &mountPoint{e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1}), t.TempDir()}
+	m.Hosts[0].MustWriteFile("doc", "content")
 	require.NoError(t, os.WriteFile(filepath.Join(m.path, "local"), nil, 0o600))
 	t.Cleanup(func() { require.NoError(t, devcluster.DetachMount(m.path)) })
 	return m
 }
 
 func (m *mountPoint) startMount() *exec.Cmd {
-	command := exec.Command(m.cluster.Config.Binary, "mount", m.path, "--subdirectory", m.directory,
-		"--gateways", m.cluster.Gateways[0].Address, "--tls-dir", m.cluster.Hosts[0].TLSDirectory)
-	command.Stderr = m.t.Output()
-	require.NoError(m.t, command.Start())
-	m.t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
+	command := exec.Command(m.Cluster.Config.Binary, "mount", m.path, "--subdirectory", m.Directory,
+		"--gateways", m.Cluster.Gateways[0].Address, "--tls-dir", m.Cluster.Hosts[0].TLSDirectory)
+	command.Stderr = m.T.Output()
+	require.NoError(m.T, command.Start())
+	m.T.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
 	return command
 }
 
@@ -46,7 +47,7 @@ func (m *mountPoint) statDocument() error {
 
 func (m *mountPoint) countMounts() int {
 	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(m.path))
-	require.NoError(m.t, err)
+	require.NoError(m.T, err)
 	return len(mounts)
 }
 
@@ -69,25 +70,25 @@ func (m *mountPoint) watchDocument() (stop func()) {
 	})
 	return func() {
 		close(stopped)
-		require.NoError(m.t, watcher.Wait())
+		require.NoError(m.T, watcher.Wait())
 	}
 }
 
 func (m *mountPoint) stopMount(mount *exec.Cmd, signal syscall.Signal) {
-	require.NoError(m.t, mount.Process.Signal(signal))
+	require.NoError(m.T, mount.Process.Signal(signal))
 	err := mount.Wait()
-	require.Equal(m.t, signal == syscall.SIGTERM, err == nil, err)
+	require.Equal(m.T, signal == syscall.SIGTERM, err == nil, err)
 }
 
 func TestRestartAfterACrashNeverUncoversTheMountPoint(t *testing.T) {
 	m := newMountPoint(t)
 	mount := m.startMount()
-	m.waitUntil(m.statDocument)
+	m.WaitUntil(m.statDocument)
 	stopWatching := m.watchDocument()
 	for range 5 {
 		m.stopMount(mount, syscall.SIGKILL)
 		mount = m.startMount()
-		m.waitUntil(m.statDocument)
+		m.WaitUntil(m.statDocument)
 		require.LessOrEqual(t, m.countMounts(), 2)
 	}
 	stopWatching()
@@ -97,26 +98,26 @@ func TestRestartAfterACrashNeverUncoversTheMountPoint(t *testing.T) {
 
 func TestMountCoversItsMountPointBeforeItReachesAGateway(t *testing.T) {
 	m := newMountPoint(t)
-	m.cluster.Gateways[0].Pause()
+	m.Cluster.Gateways[0].Pause()
 	m.startMount()
-	require.Eventually(t, func() bool { return m.countMounts() == 1 }, conditionTimeout, pollInterval)
+	require.Eventually(t, func() bool { return m.countMounts() == 1 }, e2e.ConditionTimeout, e2e.PollInterval)
 	result := make(chan error, 1)
 	go func() { result <- m.statDocument() }()
-	m.cluster.Gateways[0].Resume()
+	m.Cluster.Gateways[0].Resume()
 	require.NoError(t, <-result)
 }
 
 func TestGuardCoversTheMountPointBetweenMounts(t *testing.T) {
 	m := newMountPoint(t)
 	runGuard := func(arguments ...string) error {
-		return exec.Command(m.cluster.Config.Binary, slices.Concat([]string{"mount-guard", m.path}, arguments)...).Run()
+		return exec.Command(m.Cluster.Config.Binary, slices.Concat([]string{"mount-guard", m.path}, arguments)...).Run()
 	}
 	require.NoError(t, runGuard())
 	stopWatching := m.watchDocument()
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL, syscall.SIGTERM, syscall.SIGKILL} {
 		require.ErrorIs(t, os.WriteFile(filepath.Join(m.path, "save"), nil, 0o600), syscall.ENOTCONN)
 		mount := m.startMount()
-		m.waitUntil(m.statDocument)
+		m.WaitUntil(m.statDocument)
 		require.Error(t, runGuard("--remove"))
 		m.stopMount(mount, signal)
 	}
@@ -127,18 +128,18 @@ func TestGuardCoversTheMountPointBetweenMounts(t *testing.T) {
 
 func TestMountPointBehindASymlinkKeepsOneDeadMount(t *testing.T) {
 	direct := newMountPoint(t)
-	linked := &mountPoint{direct.fixture, filepath.Join(t.TempDir(), "link")}
+	linked := &mountPoint{direct.Fixture, filepath.Join(t.TempDir(), "link")}
 	require.NoError(t, os.Symlink(direct.path, linked.path))
 	for range 3 {
 		mount := linked.startMount()
-		direct.waitUntil(direct.statDocument)
+		direct.WaitUntil(direct.statDocument)
 		direct.stopMount(mount, syscall.SIGKILL)
 	}
 	mount := linked.startMount()
-	direct.waitUntil(direct.statDocument)
+	direct.WaitUntil(direct.statDocument)
 	require.Equal(t, 2, direct.countMounts())
 	require.Error(t, linked.startMount().Wait(), "the directory has a live mount")
 	direct.stopMount(mount, syscall.SIGKILL)
-	require.NoError(t, exec.Command(direct.cluster.Config.Binary, "mount-guard", "--remove", linked.path).Run())
+	require.NoError(t, exec.Command(direct.Cluster.Config.Binary, "mount-guard", "--remove", linked.path).Run())
 	require.Zero(t, direct.countMounts())
 }

@@ -9,28 +9,29 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestRestartedMountFencesTheHoldersOfEarlierLocks(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
-	holder, creator, bystander, mount := f.startProcess(0), f.startProcess(0), f.hosts[0], f.cluster.Hosts[0]
-	document := filepath.Join(holder.directory, "doc") // The working directories stay on the first mount.
-	bystander.writeFile(document, "base")
-	bystander.openFile(document, os.O_RDWR)
-	lock, name := holder.openFile("lock", os.O_RDWR|os.O_CREATE), creator.openFile("name", exclusiveCreateFlags)
-	require.NoError(t, lock.Lock(exclusiveFlock))
-	script := f.startSuspendedScript(`flock --close script.lock bash -c 'suspend; printf stale > ` + document + `'`)
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
+	holder, creator, bystander, mount := f.StartProcess(0), f.StartProcess(0), f.Hosts[0], f.Cluster.Hosts[0]
+	document := filepath.Join(holder.Directory, "doc") // The working directories stay on the first mount.
+	bystander.MustWriteFile(document, "base")
+	bystander.OpenFile(document, os.O_RDWR)
+	lock, name := holder.OpenFile("lock", os.O_RDWR|os.O_CREATE), creator.OpenFile("name", e2e.ExclusiveCreateFlags)
+	require.NoError(t, lock.Lock(e2e.ExclusiveFlock))
+	script := f.StartSuspendedScript(`flock --close script.lock bash -c 'suspend; printf stale > ` + document + `'`)
 	for _, endMount := range []func(){mount.Kill, mount.Stop} {
 		endMount()
 		require.NoError(t, mount.Restart(t.Context()))
 		require.ErrorIs(t, holder.WriteFile(document, []byte("stale")), syscall.EIO)
 		require.ErrorIs(t, creator.Unlink(document), syscall.EIO)
-		bystander.writeFile(document, "bystander")
+		bystander.MustWriteFile(document, "bystander")
 	}
-	require.ErrorContains(t, script.finishScript(), "Input/output error")
-	bystander.requireContent(document, "bystander")
+	require.ErrorContains(t, script.FinishScript(), "Input/output error")
+	bystander.RequireContent(document, "bystander")
 	_, _ = lock.Close(), name.Close() // The first mount cannot answer.
-	holder.writeFile(document, "closed")
+	holder.MustWriteFile(document, "closed")
 	require.NoError(t, creator.Unlink(document))
 }

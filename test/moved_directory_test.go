@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // canKernelPruneNodes reports whether the kernel is Linux 6.18 or later.
@@ -23,19 +24,19 @@ func canKernelPruneNodes(t *testing.T) bool {
 }
 
 func TestHostsTakeTurnsToMoveOneDirectory(t *testing.T) {
-	f := useSharedCluster(t)
+	f := e2e.UseSharedCluster(t)
 	for _, directory := range []string{"inbox", "review", "done", "inbox/claim", "inbox/claim/scans"} {
-		require.NoError(t, f.hosts[0].Mkdir(directory))
+		require.NoError(t, f.Hosts[0].Mkdir(directory))
 	}
-	f.hosts[1].writeFile("inbox/claim/scans/a.pdf", "scan")
-	_, err := f.hosts[0].Stat("inbox/claim/scans/a.pdf")
+	f.Hosts[1].MustWriteFile("inbox/claim/scans/a.pdf", "scan")
+	_, err := f.Hosts[0].Stat("inbox/claim/scans/a.pdf")
 	require.NoError(t, err)
-	require.NoError(t, f.hosts[1].Rename("inbox/claim", "review/claim"))
-	if err = f.hosts[0].Rename("review/claim", "done/claim"); errors.Is(err, syscall.ESTALE) && !canKernelPruneNodes(t) {
+	require.NoError(t, f.Hosts[1].Rename("inbox/claim", "review/claim"))
+	if err = f.Hosts[0].Rename("review/claim", "done/claim"); errors.Is(err, syscall.ESTALE) && !canKernelPruneNodes(t) {
 		devclustertest.LogViolation(t, "known/01", err)
-		_, err = f.hosts[0].Stat("review/claim")
-		err = errors.Join(err, f.hosts[0].Rename("review/claim", "done/claim"))
+		_, err = f.Hosts[0].Stat("review/claim")
+		err = errors.Join(err, f.Hosts[0].Rename("review/claim", "done/claim"))
 	}
 	require.NoError(t, err)
-	f.hosts[0].requireContent("done/claim/scans/a.pdf", "scan")
+	f.Hosts[0].RequireContent("done/claim/scans/a.pdf", "scan")
 }

@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 func TestPutDuringTemporaryFileSurvivesDirectoryRenames(t *testing.T) {
 	for name, script := range map[string]string{
@@ -10,19 +14,19 @@ func TestPutDuringTemporaryFileSurvivesDirectoryRenames(t *testing.T) {
 		"rename of both directories":       "mv d old; mv new d; rm -r old",
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.hosts[0].runScript("mkdir new; printf file > new/doc")
-			f.importObject("d/doc", "object")
-			f.hosts[0].runScript(script)
-			f.waitForTree(tree{"d/doc": "file", "d/doc.conflict": "object"})
+			f := e2e.UseSharedCluster(t)
+			f.Hosts[0].RunScript("mkdir new; printf file > new/doc")
+			f.ImportObject("d/doc", "object")
+			f.Hosts[0].RunScript(script)
+			f.WaitForTree(e2e.Tree{"d/doc": "file", "d/doc.conflict": "object"})
 		})
 	}
 }
 
 func TestNewerTreeReplacesObjectsWithoutConflictCopy(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("d/doc", "object")
-	f.waitForOrderedWrite("d/doc") // Two shards order only writes that are a margin apart.
-	f.hosts[0].runScript("mkdir new; printf file > new/doc; mv d old; mv new d; rm -r old")
-	f.waitForTree(tree{"d/doc": "file"})
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("d/doc", "object")
+	waitForOrderedWrite(f, "d/doc") // Two shards order only writes that are a margin apart.
+	f.Hosts[0].RunScript("mkdir new; printf file > new/doc; mv d old; mv new d; rm -r old")
+	f.WaitForTree(e2e.Tree{"d/doc": "file"})
 }

@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 // movedDirectoryPrelude defines move_directory, which has another host move a directory that is open on this one.
 const movedDirectoryPrelude = `
@@ -39,20 +43,20 @@ join_processes([renamer])`
 }
 
 func TestMovedDirectoryIsFoundDuringRenamesByPath(t *testing.T) {
-	startDistantCluster(t).runPython(formatMovesDuringRenames(`os.rename(f"{local}{source}/document", f"{local}{target}/document")`))
+	e2e.StartDistantCluster(t).RunPython(formatMovesDuringRenames(`os.rename(f"{local}{source}/document", f"{local}{target}/document")`))
 }
 
 func TestMovedDirectoryIsFoundDuringRenamesByDescriptor(t *testing.T) {
-	startDistantCluster(t).runPython(formatMovesDuringRenames(
+	e2e.StartDistantCluster(t).RunPython(formatMovesDuringRenames(
 		`os.rename("document", "document", src_dir_fd=directories[source], dst_dir_fd=directories[target])`))
 }
 
 func TestMovedDirectoryIsFoundDuringRenamesByNewProcesses(t *testing.T) {
-	startDistantCluster(t).runPython(formatMovesDuringRenames(`subprocess.run(["mv", f"{source}/document", target], cwd=local, check=True)`))
+	e2e.StartDistantCluster(t).RunPython(formatMovesDuringRenames(`subprocess.run(["mv", f"{source}/document", target], cwd=local, check=True)`))
 }
 
 func TestRenameFindsAMovedDirectoryThatIsInUse(t *testing.T) {
-	startDistantCluster(t).runPython(movedDirectoryPrelude + `
+	e2e.StartDistantCluster(t).RunPython(movedDirectoryPrelude + `
 for _ in range(10):
     name = move_directory()
     os.rename(f"{local}done/{name}", f"{local}left/{name}")
@@ -65,8 +69,8 @@ require_equal([len(os.listdir(remote + name)) for name in ("inbox", "done", "lef
 
 // The kernel does not repeat these calls after ESTALE. A process that starts after the mount's reply is not delayed.
 func TestCreateAtAMovedDirectoryReturnsEEXISTDuringRenames(t *testing.T) {
-	skipUnlessRoot(t)
-	startDistantCluster(t).runPython(movedDirectoryPrelude + `
+	e2e.SkipUnlessRoot(t)
+	e2e.StartDistantCluster(t).RunPython(movedDirectoryPrelude + `
 import random
 
 def rename_with_pauses():
@@ -93,7 +97,7 @@ join_processes([renamer])`)
 }
 
 func TestMkdirBelowAMovedDirectoryCanRepeatItsName(t *testing.T) {
-	useSharedCluster(t).runPython(movedDirectoryPrelude + `
+	e2e.UseSharedCluster(t).RunPython(movedDirectoryPrelude + `
 name = move_directory()
 os.mkdir(f"{local}done/{name}/{name}")
 name = move_directory()

@@ -7,34 +7,35 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 func TestOnlyANestedSharedLockPassesAWaitingWriter(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
 	const nestedRequest = `until test -e queued; do sleep 0.1; done; flock -s -w 20 doc touch nested; until test -e end; do sleep 0.1; done`
 	for _, script := range []string{
 		"flock -s doc sh -c 'touch held; " + nestedRequest + "'",
 		"exec 9< doc; flock -s 9; touch held; " + nestedRequest,
 	} {
-		f.hosts[0].runScript("rm -f held queued nested end; touch doc")
-		job, finished := f.startProcess(0), make(chan error, 1)
+		f.Hosts[0].RunScript("rm -f held queued nested end; touch doc")
+		job, finished := f.StartProcess(0), make(chan error, 1)
 		go func() {
-			_, err := job.tryScript(script)
+			_, err := job.TryScript(script)
 			finished <- err
 		}()
-		f.waitForPath("held")
-		writer, reader := f.startProcess(1).openFile("doc", os.O_RDWR), f.startProcess(0).openFile("doc", os.O_RDONLY)
+		waitForPath(f, "held")
+		writer, reader := f.StartProcess(1).OpenFile("doc", os.O_RDWR), f.StartProcess(0).OpenFile("doc", os.O_RDONLY)
 		writerGrant, readerGrant := make(chan error, 1), make(chan error, 1)
-		go func() { writerGrant <- writer.Lock(exclusiveFlock) }()
-		f.waitForLockWaiters(1)
+		go func() { writerGrant <- writer.Lock(e2e.ExclusiveFlock) }()
+		f.WaitForLockWaiters(1)
 		go func() { readerGrant <- reader.Lock(fileagent.Lock{Kind: fileagent.Flock, IsShared: true}) }()
-		f.waitForLockWaiters(2)
+		f.WaitForLockWaiters(2)
 
-		f.hosts[0].runScript("touch queued")
-		f.waitForPath("nested")
+		f.Hosts[0].RunScript("touch queued")
+		waitForPath(f, "nested")
 		require.Empty(t, readerGrant)
-		f.hosts[0].runScript("touch end")
+		f.Hosts[0].RunScript("touch end")
 		require.NoError(t, <-finished)
 		require.NoError(t, <-writerGrant)
 		require.NoError(t, writer.Close())
@@ -44,9 +45,9 @@ func TestOnlyANestedSharedLockPassesAWaitingWriter(t *testing.T) {
 }
 
 func TestNestedLockRequestIsInterruptedWhileTheGatewaysDoNotAnswer(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
-	f.hosts[1].writeFile("doc", "base")
-	script := f.startSuspendedScript(formatPython(`
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[1].MustWriteFile("doc", "base")
+	script := f.StartSuspendedScript(e2e.FormatPython(`
 outer, inner = os.open("doc", os.O_RDONLY), os.open("doc", os.O_RDONLY)
 fcntl.flock(outer, fcntl.LOCK_SH)
 os.chdir("/")
@@ -57,20 +58,20 @@ signal.setitimer(signal.ITIMER_REAL, 1, 1)
 assert ctypes.CDLL(None, use_errno=True).flock(inner, fcntl.LOCK_SH) == -1
 signal.alarm(0)
 assert os.strerror(ctypes.get_errno()) == "Interrupted system call", ctypes.get_errno()`))
-	host := f.cluster.Hosts[0]
-	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.cluster.Gateways)) // Only the replies are lost.
-	require.NoError(t, script.finishScript())
+	host := f.Cluster.Hosts[0]
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.Cluster.Gateways)) // Only the replies are lost.
+	require.NoError(t, script.FinishScript())
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
-	file := f.hosts[1].openFile("doc", os.O_RDWR)
-	f.waitUntil(func() error { return file.Lock(nonBlockingFlock) })
+	file := f.Hosts[1].OpenFile("doc", os.O_RDWR)
+	f.WaitUntil(func() error { return file.Lock(e2e.NonBlockingFlock) })
 }
 
 func TestNestedRequestThatHasToWaitPassesTheQueue(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease})
-	f.hosts[1].writeFile("doc", "01")
-	transaction, backup := f.hosts[1].openFile("doc", os.O_RDWR), f.startProcess(1).openFile("doc", os.O_RDWR)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[1].MustWriteFile("doc", "01")
+	transaction, backup := f.Hosts[1].OpenFile("doc", os.O_RDWR), f.StartProcess(1).OpenFile("doc", os.O_RDWR)
 	require.NoError(t, transaction.Lock(newByteLock(1, false)))
-	script := f.startSuspendedScript(formatPython(`
+	script := f.StartSuspendedScript(e2e.FormatPython(`
 fcntl.lockf(os.open("doc", os.O_RDWR), fcntl.LOCK_EX, 1, 0)
 suspend()
 if os.fork() == 0:
@@ -79,11 +80,11 @@ else:
     sys.exit(os.wait()[1] != 0)`))
 	backupGrant, finished := make(chan error, 1), make(chan error, 1)
 	go func() { backupGrant <- backup.Lock(fileagent.Lock{Kind: fileagent.POSIX}) }()
-	f.waitForLockWaiters(1)
-	go func() { finished <- script.finishScript() }()
-	f.waitForLockWaiters(2)
+	f.WaitForLockWaiters(1)
+	go func() { finished <- script.FinishScript() }()
+	f.WaitForLockWaiters(2)
 	require.NoError(t, transaction.Close())
 	require.NoError(t, <-finished)
 	require.NoError(t, <-backupGrant)
-	f.waitForLockWaiters(0)
+	f.WaitForLockWaiters(0)
 }

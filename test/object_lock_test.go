@@ -23,6 +23,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // objectLock is what a test observes of the protection of the current version of a key.
@@ -39,26 +40,26 @@ type lockedBucket interface {
 }
 
 // externalLockedBucket is the bucket TEST_S3_LOCKED_BUCKET of the external store.
-type externalLockedBucket struct{ *fixture }
+type externalLockedBucket struct{ *e2e.Fixture }
 
 func (b externalLockedBucket) setLock(key string, lock objectLock) {
-	_, err := b.bucket.SDK.PutObjectLegalHold(b.t.Context(), &s3.PutObjectLegalHoldInput{
-		Bucket: b.bucket.Bucket, Key: b.bucket.GetFullKey(key),
+	_, err := b.Bucket.SDK.PutObjectLegalHold(b.T.Context(), &s3.PutObjectLegalHoldInput{
+		Bucket: b.Bucket.Bucket, Key: b.Bucket.GetFullKey(key),
 		LegalHold: &types.ObjectLockLegalHold{Status: types.ObjectLockLegalHoldStatusOn},
 	})
-	require.NoError(b.t, err)
-	_, err = b.bucket.SDK.PutObjectRetention(b.t.Context(), &s3.PutObjectRetentionInput{
-		Bucket: b.bucket.Bucket, Key: b.bucket.GetFullKey(key), Retention: &types.ObjectLockRetention{
+	require.NoError(b.T, err)
+	_, err = b.Bucket.SDK.PutObjectRetention(b.T.Context(), &s3.PutObjectRetentionInput{
+		Bucket: b.Bucket.Bucket, Key: b.Bucket.GetFullKey(key), Retention: &types.ObjectLockRetention{
 			Mode: types.ObjectLockRetentionMode(lock.mode), RetainUntilDate: new(time.Unix(lock.retainUntil, 0)),
 		},
 	})
-	require.NoError(b.t, err)
+	require.NoError(b.T, err)
 }
 
 func (b externalLockedBucket) getLock(key string) objectLock {
-	input := &s3.HeadObjectInput{Bucket: b.bucket.Bucket, Key: b.bucket.GetFullKey(key)}
-	head, err := b.bucket.SDK.HeadObject(b.t.Context(), input)
-	require.NoError(b.t, err)
+	input := &s3.HeadObjectInput{Bucket: b.Bucket.Bucket, Key: b.Bucket.GetFullKey(key)}
+	head, err := b.Bucket.SDK.HeadObject(b.T.Context(), input)
+	require.NoError(b.T, err)
 	retainUntil := cmp.Or(head.ObjectLockRetainUntilDate, new(time.Unix(0, 0)))
 	hasLegalHold := head.ObjectLockLegalHoldStatus == types.ObjectLockLegalHoldStatusOn
 	return objectLock{hasLegalHold, string(head.ObjectLockMode), retainUntil.Unix()}
@@ -66,7 +67,7 @@ func (b externalLockedBucket) getLock(key string) objectLock {
 
 // objectLockProxy adds Object Lock to the simulated store, as the S3 API reference describes it.
 type objectLockProxy struct {
-	*fixture
+	*e2e.Fixture
 	store http.Handler
 	// lockByID maps version ids and upload ids to their objectLock.
 	lockByID sync.Map
@@ -75,9 +76,9 @@ type objectLockProxy struct {
 }
 
 func (p *objectLockProxy) getCurrentVersion(key string) string {
-	input := &s3.HeadObjectInput{Bucket: p.bucket.Bucket, Key: p.bucket.GetFullKey(key)}
-	head, err := p.bucket.SDK.HeadObject(p.t.Context(), input)
-	require.NoError(p.t, err)
+	input := &s3.HeadObjectInput{Bucket: p.Bucket.Bucket, Key: p.Bucket.GetFullKey(key)}
+	head, err := p.Bucket.SDK.HeadObject(p.T.Context(), input)
+	require.NoError(p.T, err)
 	return *head.VersionId
 }
 
@@ -101,7 +102,7 @@ func (p *objectLockProxy) takeRequestedLock(request *http.Request) (lock objectL
 		lock.retainUntil = retainUntil.Unix()
 	}
 	if lock != (objectLock{}) {
-		p.signWithoutHeaders(request, legalHoldHeader, lockModeHeader, retainUntilHeader)
+		signWithoutHeaders(p.Fixture, request, legalHoldHeader, lockModeHeader, retainUntilHeader)
 	}
 	return lock
 }
@@ -121,11 +122,11 @@ func (p *objectLockProxy) ServeHTTP(writer http.ResponseWriter, request *http.Re
 		_, _ = io.WriteString(writer,
 			"<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>")
 	case isLockRead && p.deniesReads.Load() || lock != (objectLock{}) && p.deniesWrites.Load():
-		writeStoreError(writer, http.StatusForbidden, "AccessDenied")
+		e2e.WriteStoreError(writer, http.StatusForbidden, "AccessDenied")
 	case isLockRead: // The gateway asks only for a setting that its HEAD lacked.
-		writeStoreError(writer, http.StatusNotFound, "NoSuchObjectLockConfiguration")
+		e2e.WriteStoreError(writer, http.StatusNotFound, "NoSuchObjectLockConfiguration")
 	case lock.mode != "" && lock.retainUntil <= time.Now().Unix():
-		writeStoreError(writer, http.StatusBadRequest, "InvalidArgument")
+		e2e.WriteStoreError(writer, http.StatusBadRequest, "InvalidArgument")
 	default:
 		p.forwardRequest(writer, request, lock)
 	}
@@ -161,7 +162,7 @@ func (p *objectLockProxy) forwardRequest(writer http.ResponseWriter, request *ht
 }
 
 // signWithoutHeaders gives request a new signature of the store's root key.
-func (f *fixture) signWithoutHeaders(request *http.Request, names ...string) {
+func signWithoutHeaders(f *e2e.Fixture, request *http.Request, names ...string) {
 	for _, name := range append(names, "Authorization", "Accept-Encoding") {
 		request.Header.Del(name)
 	}
@@ -169,32 +170,32 @@ func (f *fixture) signWithoutHeaders(request *http.Request, names ...string) {
 	maps.DeleteFunc(query, func(name string, _ []string) bool { return strings.HasPrefix(name, "X-Amz-") })
 	request.URL.RawQuery = query.Encode()
 	request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
-	info := &f.cluster.Info
+	info := &f.Cluster.Info
 	credentials := aws.Credentials{AccessKeyID: info.AccessKey, SecretAccessKey: info.SecretKey}
 	err := v4.NewSigner().SignHTTP(request.Context(), credentials, request,
 		"UNSIGNED-PAYLOAD", "s3", info.Region, time.Now())
-	assert.NoError(f.t, err)
+	assert.NoError(f.T, err)
 }
 
-func startObjectLockProxy(t *testing.T) (*fixture, *objectLockProxy) {
-	f, proxy := startProxiedCluster(t)
-	lockProxy := &objectLockProxy{fixture: f, store: proxy.store}
-	proxy.setHandler(lockProxy.ServeHTTP)
-	f.restartFirstGateway()
+func startObjectLockProxy(t *testing.T) (*e2e.Fixture, *objectLockProxy) {
+	f, proxy := e2e.StartProxiedCluster(t)
+	lockProxy := &objectLockProxy{Fixture: f, store: proxy.Store}
+	proxy.SetHandler(lockProxy.ServeHTTP)
+	f.RestartFirstGateway()
 	return f, lockProxy
 }
 
-func startLockedCluster(t *testing.T) (*fixture, lockedBucket) {
-	store := getExternalStore()
+func startLockedCluster(t *testing.T) (*e2e.Fixture, lockedBucket) {
+	store := e2e.GetExternalStore()
 	if store == nil {
 		return startObjectLockProxy(t)
 	}
 	if os.Getenv("TEST_S3_LOCKED_BUCKET") == "" {
 		t.Skip("TEST_S3_LOCKED_BUCKET does not name a bucket with Object Lock")
 	}
-	unowned := useUnownedPrefix(t)
+	unowned := e2e.UseUnownedPrefix(t)
 	unowned.Bucket = os.Getenv("TEST_S3_LOCKED_BUCKET")
-	f := newFixture(t, devclustertest.Start(t, makeClusterConfig(unowned, "")))
+	f := e2e.NewFixture(t, devclustertest.Start(t, e2e.MakeClusterConfig(unowned, "")))
 	return f, externalLockedBucket{f}
 }
 
@@ -204,15 +205,15 @@ func makeLock(duration time.Duration) objectLock {
 
 func TestLegalHoldAndRetentionSurviveRenamesAndAttributeChanges(t *testing.T) {
 	f, bucket := startLockedCluster(t)
-	host, lock := f.hosts[0], makeLock(time.Hour)
+	host, lock := f.Hosts[0], makeLock(time.Hour)
 	sizeByName := map[string]int{"empty": 0, "small": 5, "medium": 9 << 20, "large": 65 << 20}
 	for name, size := range sizeByName {
-		f.putObject("old/"+name, strings.Repeat("x", size))
+		f.PutObject("old/"+name, strings.Repeat("x", size))
 		bucket.setLock("old/"+name, lock)
 	}
-	f.runTool("sync", f.directory)
-	host.runScript("echo saved > old/saved; echo other > old/replaced")
-	f.runTool("sync", f.directory)
+	f.RunTool("sync", f.Directory)
+	host.RunScript("echo saved > old/saved; echo other > old/replaced")
+	f.RunTool("sync", f.Directory)
 	bucket.setLock("old/saved", lock)
 
 	for _, step := range []struct{ script, keyFormat, savedKey string }{
@@ -222,25 +223,25 @@ func TestLegalHoldAndRetentionSurviveRenamesAndAttributeChanges(t *testing.T) {
 		{"mv old new", "new/%s", "new/replaced"},
 		{`for path in new/*; do mv $path $path.pdf; done`, "new/%s.pdf", "new/replaced.pdf"},
 	} {
-		host.runScript(step.script)
-		f.runTool("sync", f.directory)
+		host.RunScript(step.script)
+		f.RunTool("sync", f.Directory)
 		require.Equal(t, lock, bucket.getLock(step.savedKey), step.script)
 		for name := range sizeByName {
 			require.Equal(t, lock, bucket.getLock(fmt.Sprintf(step.keyFormat, name)), "%s after %s", name, step.script)
 		}
 	}
 
-	host.runScript("echo edited > new/small.pdf")
-	f.waitForObject("new/small.pdf", "edited\n")
+	host.RunScript("echo edited > new/small.pdf")
+	f.WaitForObject("new/small.pdf", "edited\n")
 	require.Equal(t, objectLock{}, bucket.getLock("new/small.pdf"), "the lock protects the old bytes")
 }
 
 func TestRenameOmitsARetentionThatHasEnded(t *testing.T) {
 	f, proxy := startObjectLockProxy(t)
-	f.importObject("scan", "body")
+	f.ImportObject("scan", "body")
 	proxy.setLock("scan", makeLock(-time.Hour))
-	require.NoError(t, f.hosts[0].Rename("scan", "renamed"))
-	f.waitForTree(tree{"renamed": "body"})
+	require.NoError(t, f.Hosts[0].Rename("scan", "renamed"))
+	f.WaitForTree(e2e.Tree{"renamed": "body"})
 	require.Equal(t, objectLock{hasLegalHold: true}, proxy.getLock("renamed"))
 }
 
@@ -250,24 +251,24 @@ func TestObjectStaysCurrentWhileItsLockCannotBeCarried(t *testing.T) {
 			f, proxy := startObjectLockProxy(t)
 			denies := map[string]*atomic.Bool{"get": &proxy.deniesReads, "put": &proxy.deniesWrites}[permission]
 			lock := makeLock(time.Hour)
-			f.importObject("scan", "body")
-			f.runTool("sync", f.directory)
-			f.cluster.WaitForBucketProbes(t.Context())
+			f.ImportObject("scan", "body")
+			f.RunTool("sync", f.Directory)
+			f.Cluster.WaitForBucketProbes(t.Context())
 			proxy.setLock("scan", lock)
 			denies.Store(true)
-			require.NoError(t, f.hosts[0].Rename("scan", "renamed"))
-			f.waitForClusterStatus(func(report *admin.Status) bool { return report.StuckCount > 0 })
-			require.NoError(t, f.compareBucket(tree{"scan": "body"}))
+			require.NoError(t, f.Hosts[0].Rename("scan", "renamed"))
+			f.WaitForClusterStatus(func(report *admin.Status) bool { return report.StuckCount > 0 })
+			require.NoError(t, f.CompareBucket(e2e.Tree{"scan": "body"}))
 
-			gateway := f.cluster.Gateways[0]
+			gateway := f.Cluster.Gateways[0]
 			gateway.Kill()
 			_ = gateway.Restart(t.Context()) // It can exit before it has answered.
-			require.Eventually(t, func() bool { return !gateway.IsRunning() }, conditionTimeout, pollInterval)
+			require.Eventually(t, func() bool { return !gateway.IsRunning() }, e2e.ConditionTimeout, e2e.PollInterval)
 			require.Contains(t, gateway.ReadLogTail(5), "has Object Lock, so the gateway needs s3:GetObjectLegalHold")
 
 			denies.Store(false)
 			require.NoError(t, gateway.Restart(t.Context()))
-			f.waitForTree(tree{"renamed": "body"})
+			f.WaitForTree(e2e.Tree{"renamed": "body"})
 			require.Equal(t, lock, proxy.getLock("renamed"))
 		})
 	}

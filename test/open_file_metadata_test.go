@@ -1,9 +1,13 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 func TestDescriptorSeesAnotherHostsFirstExtendedAttribute(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 write_file(local + "file", b"content")
 os.mkdir(local + "directory")
 for name in ("file", "directory"):
@@ -14,7 +18,7 @@ for name in ("file", "directory"):
 }
 
 func TestSaveAfterATouchAdvancesTheModifyTime(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 write_file(local + "doc", b"old")
 descriptor = os.open(local + "doc", os.O_WRONLY)
 os.write(descriptor, b"new")

@@ -17,6 +17,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/bench"
 	"duplexfs.dev/duplexfs/internal/testing/bench/sessionhost"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // floodHost creates files from threadCount threads until ctx ends, and returns their names.
@@ -44,47 +45,47 @@ func floodHost(ctx context.Context, t *testing.T, host bench.Host, stem string, 
 
 func TestOverloadIsReportedAndStopsNeitherLocksNorTheFeed(t *testing.T) {
 	const floodingHostCount, threadCount = 12, 200
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 3, Stores: 1})
-	f.hosts[0].writeFile("ledger", "")
-	f.hosts[0].runScript("mkdir flood")
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 3, Stores: 1})
+	f.Hosts[0].MustWriteFile("ledger", "")
+	f.Hosts[0].RunScript("mkdir flood")
 	cores, err := bench.ListCores()
 	require.NoError(t, err)
 	core := cores[rand.N(len(cores))]
-	for _, gateway := range f.cluster.Gateways {
+	for _, gateway := range f.Cluster.Gateways {
 		require.NoError(t, bench.SetProcessCores(gateway.PID(), []int{core}))
 	}
 	names := make([][]string, floodingHostCount)
-	err = sessionhost.WithHosts(t.Context(), &f.cluster.Info, floodingHostCount, func(hosts []bench.Host) error {
+	err = sessionhost.WithHosts(t.Context(), &f.Cluster.Info, floodingHostCount, func(hosts []bench.Host) error {
 		ctx, stopFlood := context.WithCancel(t.Context())
 		var floods sync.WaitGroup
 		defer floods.Wait()
 		defer stopFlood()
 		for index, host := range hosts {
-			stem := fmt.Sprint(f.directory, "/flood/", index, "-")
+			stem := fmt.Sprint(f.Directory, "/flood/", index, "-")
 			floods.Go(func() { names[index] = floodHost(ctx, t, host, stem, threadCount) })
 		}
-		report := f.waitForClusterProblem("is overloaded: ")
+		report := f.WaitForClusterProblem("is overloaded: ")
 		assert.Contains(t, strings.Join(report.Actions, " "), "Add gateways or cores")
 		for _, host := range []int{0, 1, 0, 1} {
-			f.hosts[host].runScript("flock ledger sh -c 'echo -n x >> ledger'")
+			f.Hosts[host].RunScript("flock ledger sh -c 'echo -n x >> ledger'")
 		}
-		f.importObject("scan", "imported")
-		f.waitForObject("ledger", "xxxx")
+		f.ImportObject("scan", "imported")
+		f.WaitForObject("ledger", "xxxx")
 		return nil
 	})
 	require.NoError(t, err)
-	for _, gateway := range f.cluster.Gateways {
+	for _, gateway := range f.Cluster.Gateways {
 		require.NoError(t, bench.SetProcessCores(gateway.PID(), cores))
 	}
-	f.waitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy })
+	f.WaitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy })
 	var expected []string
 	for _, hostNames := range names {
 		for _, name := range hostNames {
-			expected = append(expected, strings.TrimPrefix(name, f.directory+"/flood/"))
+			expected = append(expected, strings.TrimPrefix(name, f.Directory+"/flood/"))
 		}
 	}
 	slices.Sort(expected)
-	actual, err := bench.ListDirectory(f.hosts[1].directory + "/flood")
+	actual, err := bench.ListDirectory(f.Hosts[1].Directory + "/flood")
 	require.NoError(t, err)
 	require.NoError(t, bench.CompareNames(actual, expected))
 }

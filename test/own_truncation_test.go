@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 func TestDescriptorReadsWhatItsProcessHasRewrittenByName(t *testing.T) {
 	const rewrite = `write_file(path, b"output")`
@@ -18,8 +22,8 @@ func TestDescriptorReadsWhatItsProcessHasRewrittenByName(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.runPython(`
+			f := e2e.UseSharedCluster(t)
+			f.RunPython(`
 path = local + "tmp"
 ` + variant.prepare + `
 first = os.open(path, os.O_RDWR | ` + variant.flags + `)
@@ -27,32 +31,32 @@ os.write(first, b"the input")
 ` + variant.truncate + `
 require_equal(os.pread(first, 99, 0), b"` + variant.expected + `")
 os.close(first)`)
-			f.waitForTree(tree{"tmp": variant.expected})
+			f.WaitForTree(e2e.Tree{"tmp": variant.expected})
 		})
 	}
 }
 
 func TestHandleThatWritesAfterItsBytesWereTruncatedAwayIsNotMixed(t *testing.T) {
 	const finishWrite = `os.write(first, b"AA"); os.close(first)`
-	separated := tree{"doc": "BBBBBB", "doc.conflict": "AAAA"}
+	separated := e2e.Tree{"doc": "BBBBBB", "doc.conflict": "AAAA"}
 	for name, variant := range map[string]struct {
 		flags, calls string
-		expected     tree
+		expected     e2e.Tree
 	}{
 		"rewrite":       {"os.O_TRUNC", finishWrite, separated},
 		"after a read":  {"os.O_TRUNC", `os.pread(first, 9, 0); ` + finishWrite, separated},
 		"edit in place": {"0", `os.write(first, b"AA"); require_eio(lambda: os.close(first))`, separated},
-		"emptied again": {"0", `os.ftruncate(first, 0); os.pwrite(first, b"C", 0); os.close(first)`, tree{"doc": "C"}},
+		"emptied again": {"0", `os.ftruncate(first, 0); os.pwrite(first, b"C", 0); os.close(first)`, e2e.Tree{"doc": "C"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.runPython(`
+			f := e2e.UseSharedCluster(t)
+			f.RunPython(`
 write_file(local + "doc", b"....")
 first = os.open(local + "doc", os.O_RDWR | ` + variant.flags + `)
 os.write(first, b"AA")
 write_file(local + "doc", b"BBBBBB")
 ` + variant.calls)
-			f.waitForTree(variant.expected)
+			f.WaitForTree(variant.expected)
 		})
 	}
 }
@@ -66,8 +70,8 @@ func TestUnsavedBytesThatTheirProcessHasNotTruncatedAwayAreKept(t *testing.T) {
 			saveOther,
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.runPython(`
+			f := e2e.UseSharedCluster(t)
+			f.RunPython(`
 path = local + "doc"
 write_file(path, b"....")
 first = os.open(path, os.O_RDWR)
@@ -75,7 +79,7 @@ os.write(first, b"AA")
 ` + calls + `
 require_equal(os.pread(first, 9, 0), b"AA..")
 require_eio(lambda: os.close(first))`)
-			f.waitForTree(tree{"doc": "n", "doc.conflict": "AA.."})
+			f.WaitForTree(e2e.Tree{"doc": "n", "doc.conflict": "AA.."})
 		})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // lockedMapping maps "table" and uses it once under lock, before another host edits it.
@@ -25,7 +27,7 @@ start_process(lambda: (os.close(finished_writer), os.write(ready_writer, mapping
 os.read(ready, 1)`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			useSharedCluster(t).runPython(lockedMapping + `
+			e2e.UseSharedCluster(t).RunPython(lockedMapping + `
 fcntl.flock(lock, fcntl.LOCK_EX)
 ` + fault + `
 require_equal(mapping[:], b"new")
@@ -37,7 +39,7 @@ require_equal(read_file(remote + "table"), b"New")`)
 }
 
 func TestUnrelatedLockDoesNotAdvanceTheMappingOfAnotherThread(t *testing.T) {
-	useSharedCluster(t).runPython(lockedMapping + `
+	e2e.UseSharedCluster(t).RunPython(lockedMapping + `
 fcntl.flock(unrelated_lock, fcntl.LOCK_EX)
 run_threads(lambda: require_equal(mapping[:], b"old"))`)
 }
@@ -58,7 +60,7 @@ def after_first_lock():
     mappings.append(mmap.mmap(descriptor, 3))`, "new"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.Equal(t, variant.expected, useSharedCluster(t).runPython(`
+			require.Equal(t, variant.expected, e2e.UseSharedCluster(t).RunPython(`
 write_file(remote + "table", b"old")
 descriptor, lock = os.open(local + "table", os.O_RDWR | os.O_SYNC), os.open(local + "table.lock", os.O_RDWR | os.O_CREAT)
 after_first_lock = lambda: None

@@ -1,31 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
 
-// pathDescriptorPrelude defines two openers that are not related. Each runs a function in its own process, one call at a time.
-const pathDescriptorPrelude = `
-import ctypes, multiprocessing
-
-def serve_calls(connection):
-    for statement in iter(connection.recv, None):
-        exec(statement, globals())
-        connection.send(None)
-
-def start_opener():
-    connection, child_connection = multiprocessing.Pipe()
-    multiprocessing.Process(target=serve_calls, args=(child_connection,), daemon=True).start()
-    child_connection.close()
-    return lambda statement: (connection.send(statement), connection.recv())
-
-def open_with_openat2(flags):
-    return ctypes.CDLL(None).syscall(437, -100, path.encode(), (ctypes.c_uint64 * 3)(flags), ctypes.c_size_t(24))
-
-def reopen_reference(flags):
-    return os.open(f"/proc/self/fd/{reference}", flags)
-
-path = local + "claim"
-run_first, run_second = start_opener(), start_opener()
-`
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 func TestReopenOfAPathDescriptorDoesNotShareAnotherWritersHandle(t *testing.T) {
 	// The mount does not recognize the lookup of open_tree, so that reopen reaches the node of the other writer.
@@ -34,8 +13,8 @@ func TestReopenOfAPathDescriptorDoesNotShareAnotherWritersHandle(t *testing.T) {
 		"open_tree": "ctypes.CDLL(None).syscall(428, -100, path.encode(), 0)",
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.runPython(pathDescriptorPrelude + `
+			f := e2e.UseSharedCluster(t)
+			f.RunPython(e2e.PathDescriptorPrelude + `
 write_file(path, b"0000")
 for run_statement in (run_first, run_second):
     run_statement("reference = ` + openReference + `; descriptor = reopen_reference(os.O_RDWR)")
@@ -43,14 +22,14 @@ run_second("os.pwrite(descriptor, b'BBBB', 0)")
 run_first("os.pwrite(descriptor, b'AA', 0)")
 run_second("os.close(descriptor)")
 run_first("os.pwrite(descriptor, b'AA', 2); require_eio(lambda: os.close(descriptor))")`)
-			f.waitForTree(tree{"claim": "BBBB", "claim.conflict": "AAAA"})
+			f.WaitForTree(e2e.Tree{"claim": "BBBB", "claim.conflict": "AAAA"})
 		})
 	}
 }
 
 func TestReopenAfterOpenat2DoesNotCutAnotherReadersSendfile(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).runPython(pathDescriptorPrelude + `
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(e2e.PathDescriptorPrelude + `
 write_file(path, b"A" * 8192)
 run_first("reader = os.open(path, os.O_RDONLY)")
 run_second("reference = open_with_openat2(os.O_PATH); writer = reopen_reference(os.O_WRONLY | os.O_TRUNC)")
@@ -59,9 +38,9 @@ run_first("require_equal(len(send_file(reader)), 8192)")`)
 
 // One process of Samba serves all programs of a client, so its reopens are as separate as two opens by path.
 func TestReopensOfPathDescriptorsByOneProcessHaveSeparateHandles(t *testing.T) {
-	skipUnlessRoot(t)
-	f := useSharedCluster(t)
-	f.runPython(pathDescriptorPrelude + `
+	e2e.SkipUnlessRoot(t)
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(e2e.PathDescriptorPrelude + `
 write_file(path, b"0000")
 descriptors = []
 for _ in range(2):
@@ -73,12 +52,12 @@ os.pwrite(first, b"AA", 0)
 os.close(second)
 os.pwrite(first, b"AA", 2)
 require_eio(lambda: os.close(first))`)
-	f.waitForTree(tree{"claim": "BBBB", "claim.conflict": "AAAA"})
+	f.WaitForTree(e2e.Tree{"claim": "BBBB", "claim.conflict": "AAAA"})
 }
 
 func TestReopenOfAPathDescriptorLeavesAnotherReadersPages(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).runPython(pathDescriptorPrelude + `
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(e2e.PathDescriptorPrelude + `
 import itertools
 SIZE = 300000
 open_reference = "reference = os.open(path, os.O_PATH)"
@@ -99,8 +78,8 @@ for open_reader, rewrite, is_reference_older in itertools.product(open_readers, 
 
 // A container runtime mounts on a file through an O_PATH descriptor. Another node for that name would detach the mount.
 func TestClosedPathDescriptorReservesNoNode(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).runPython(pathDescriptorPrelude + `
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(e2e.PathDescriptorPrelude + `
 write_file(path, b"shared")
 override = tempfile.NamedTemporaryFile()
 write_file(override.name, b"private")
@@ -116,7 +95,7 @@ run_first("require_equal(read_file(path), b'private')")`)
 }
 
 func TestReopenThroughProcLeavesTheFirstDescriptorFollowingWrites(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 reader = os.open(local + "doc", os.O_RDONLY | os.O_CREAT | os.O_EXCL)
 os.open(f"/proc/self/fd/{reader}", os.O_RDONLY)
 os.write(os.open(local + "doc", os.O_WRONLY), b"content")

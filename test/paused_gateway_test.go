@@ -11,46 +11,47 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 func TestGatewayThatResumesDuringBucketOutageAcceptsNoSave(t *testing.T) {
 	const maxBucketSilence = 5 * time.Second
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
-	host := f.addHostWithShortTimeout()
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: e2e.LongLease})
+	host := f.AddHostWithShortTimeout()
 	var file *fileagent.File
-	f.waitUntil(func() (err error) {
+	f.WaitUntil(func() (err error) {
 		file, err = host.Open("doc", os.O_WRONLY|os.O_CREATE)
 		return err
 	})
 	require.NoError(t, file.WriteAll([]byte("file")))
-	f.cluster.Gateways[0].Pause()
-	f.applyToGateways(control.Rule{Action: control.Hold})
+	f.Cluster.Gateways[0].Pause()
+	f.ApplyToGateways(control.Rule{Action: control.Hold})
 	time.Sleep(maxBucketSilence)
-	f.cluster.Gateways[0].Resume()
+	f.Cluster.Gateways[0].Resume()
 	require.ErrorIs(t, file.Sync(), syscall.EIO)
-	f.setStoreFaults(control.Faults{})
-	f.waitUntil(file.Sync)
-	f.waitForTree(tree{"doc": "file"})
+	f.SetStoreFaults(control.Faults{})
+	f.WaitUntil(file.Sync)
+	f.WaitForTree(e2e.Tree{"doc": "file"})
 }
 
 func TestTemporaryFileReplacesEarlierPutAfterItsLeaderChanged(t *testing.T) {
 	const orderMargin, pauseDuration = time.Second, 3 * time.Second
-	f := startPrivateCluster(t, devcluster.Config{Hosts: 2, Stores: 1, GatewayArgs: longLease})
-	f.hosts[1].runScript("mkdir doc{0..3}.d") // Some are on another shard than the targets.
-	expected := tree{}
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 2, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[1].RunScript("mkdir doc{0..3}.d") // Some are on another shard than the targets.
+	expected := e2e.Tree{}
 	for index := range 4 {
 		name := fmt.Sprint("doc", index)
-		f.importObject(name, "object")
+		f.ImportObject(name, "object")
 		expected[name] = "file"
 	}
 	time.Sleep(orderMargin)
-	f.hosts[1].runScript("for name in doc{0..3}; do printf file > $name.d/tmp; done")
-	for _, gateway := range f.cluster.Gateways {
+	f.Hosts[1].RunScript("for name in doc{0..3}; do printf file > $name.d/tmp; done")
+	for _, gateway := range f.Cluster.Gateways {
 		gateway.Pause()
 		time.Sleep(pauseDuration)
 		gateway.Resume()
 	}
-	f.hosts[1].runScript("for name in doc{0..3}; do mv $name.d/tmp $name; rmdir $name.d; done")
-	f.waitForTree(expected)
+	f.Hosts[1].RunScript("for name in doc{0..3}; do mv $name.d/tmp $name; rmdir $name.d; done")
+	f.WaitForTree(expected)
 }

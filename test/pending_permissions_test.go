@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // truncationPrelude leaves descriptor with an unsaved truncation of doc, which only root may read.
@@ -23,7 +24,7 @@ descriptor = os.open(local + "doc", os.O_WRONLY | os.O_TRUNC)
 `
 
 func TestWiderPermissionsWaitForTheSaveOfATruncation(t *testing.T) {
-	skipUnlessRoot(t)
+	e2e.SkipUnlessRoot(t)
 	for name, variant := range map[string]struct{ change, expected string }{
 		"fchown":         {`os.fchown(descriptor, 1001, 1001)`, `1001, 1001, 0o640`},
 		"fchmod":         {`os.fchmod(descriptor, 0o644)`, `0, 0, 0o644`},
@@ -41,7 +42,7 @@ func TestWiderPermissionsWaitForTheSaveOfATruncation(t *testing.T) {
 			`os.fchmod(descriptor, 0o4755); os.chown(remote + "doc", 1002, 0)`, `1002, 0, 0o755`},
 	} {
 		t.Run(name, func(t *testing.T) {
-			useSharedCluster(t).runPython(truncationPrelude + variant.change + `
+			e2e.UseSharedCluster(t).RunPython(truncationPrelude + variant.change + `
 require_equal(call_as_user(lambda: read_file("doc")), errno.EACCES)
 require_equal(call_as_user(lambda: read_file(os.path.relpath(remote + "doc", local))), errno.EACCES)
 require_equal(describe_file()[1:], (0, 0o640, b"secret"))
@@ -53,7 +54,7 @@ require_equal(describe_file(), (` + variant.expected + `, b"public"))`)
 }
 
 func TestWiderPermissionsWaitForTheSaveOfAnOverwrite(t *testing.T) {
-	skipUnlessRoot(t)
+	e2e.SkipUnlessRoot(t)
 	const overwrite, chown = `os.pwrite(descriptor, b"public", 2); `, `os.fchown(descriptor, 1001, 0)`
 	for name, variant := range map[string]struct{ steps, expected string }{
 		"fchown":        {overwrite + chown, `1001, 0, 0o640, b"a public"`},
@@ -70,7 +71,7 @@ os.write(other, b"A")
 os.close(other)`, `1001, 0, 0o640, b"A public"`},
 	} {
 		t.Run(name, func(t *testing.T) {
-			useSharedCluster(t).runPython(userPrelude + `
+			e2e.UseSharedCluster(t).RunPython(userPrelude + `
 write_file(local + "doc", b"a secret")
 os.chmod(local + "doc", 0o640)
 descriptor = os.open(local + "doc", os.O_RDWR)
@@ -85,8 +86,8 @@ require_equal((attributes.st_uid, attributes.st_gid, stat.S_IMODE(attributes.st_
 }
 
 func TestNarrowerModeAppliesBeforeTheSaveOfATruncation(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).runPython(truncationPrelude + `
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(truncationPrelude + `
 os.fchmod(descriptor, 0o604)
 require_equal([describe_file(), stat.S_IMODE(os.fstat(descriptor).st_mode)], [(0, 0, 0o600, b"secret"), 0o604])
 write_file(local + "doc", b"public")
@@ -94,8 +95,8 @@ require_equal(describe_file(), (0, 0, 0o604, b"public"))`)
 }
 
 func TestPermissionsOfAnUnpublishedTruncationNeverReachTheFile(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).runPython(truncationPrelude + `
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(truncationPrelude + `
 os.fchown(descriptor, 1001, 1001)
 os.write(descriptor, b"loser")
 write_file(remote + "doc", b"winner")
@@ -105,31 +106,31 @@ require_equal(describe_file(), (0, 0, 0o640, b"later"))`)
 }
 
 func TestEndOfALeasePublishesADurableTruncationWithItsNewOwner(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
-	f.hosts[0].runScript("umask 077; printf secret > doc")
-	f.startSuspendedScript(`exec 3> doc 4>&3; exec 4>&-; chown 1001 doc; suspend`)
-	f.waitForOutput(f.hosts[1], "stat -c %u:%s doc", "0:6")
-	f.cluster.Hosts[0].Kill()
-	f.waitForOutput(f.hosts[1], "stat -c %u:%s doc", "1001:0")
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.Hosts[0].RunScript("umask 077; printf secret > doc")
+	f.StartSuspendedScript(`exec 3> doc 4>&3; exec 4>&-; chown 1001 doc; suspend`)
+	f.WaitForOutput(f.Hosts[1], "stat -c %u:%s doc", "0:6")
+	f.Cluster.Hosts[0].Kill()
+	f.WaitForOutput(f.Hosts[1], "stat -c %u:%s doc", "1001:0")
 }
 
 func TestNewOwnerOfATruncatedFileGetsNoVersionOfTheOldContent(t *testing.T) {
-	skipUnlessRoot(t)
+	e2e.SkipUnlessRoot(t)
 	for name, script := range map[string]string{
 		"redirection": `exec 3> doc; chown 1001 doc; suspend; printf public >&3`,
 		"copy":        `printf public > source; chown 1001 source; cp -p source doc; suspend`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.saveVersion("doc", "secret", 0, "600")
-			f.waitForOutput(f.hosts[0], "cat doc", "secret")
-			writer := f.startSuspendedScript(script)
-			f.runTool("sync", f.directory)
-			require.NoError(t, writer.finishScript())
-			f.runTool("sync", f.directory)
-			require.Equal(t, "1001", strings.TrimSpace(f.hosts[1].runScript("stat -c %u doc")))
-			require.Equal(t, []string{"public"}, f.hosts[0].listHistory(1001, "doc"))
+			f := e2e.UseSharedCluster(t)
+			f.SaveVersion("doc", "secret", 0, "600")
+			f.WaitForOutput(f.Hosts[0], "cat doc", "secret")
+			writer := f.StartSuspendedScript(script)
+			f.RunTool("sync", f.Directory)
+			require.NoError(t, writer.FinishScript())
+			f.RunTool("sync", f.Directory)
+			require.Equal(t, "1001", strings.TrimSpace(f.Hosts[1].RunScript("stat -c %u doc")))
+			require.Equal(t, []string{"public"}, f.Hosts[0].ListHistory(1001, "doc"))
 		})
 	}
 }

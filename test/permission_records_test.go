@@ -11,228 +11,229 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 const permissionRecordPrefix = bucket.ReservedPrefix + "permissions/"
 
-func (f *fixture) countPermissionRecords() int {
-	input := &s3.ListObjectsV2Input{Bucket: f.bucket.Bucket, Prefix: new(permissionRecordPrefix)}
-	records, err := f.bucket.SDK.ListObjectsV2(f.t.Context(), input)
-	require.NoError(f.t, err)
+func countPermissionRecords(f *e2e.Fixture) int {
+	input := &s3.ListObjectsV2Input{Bucket: f.Bucket.Bucket, Prefix: new(permissionRecordPrefix)}
+	records, err := f.Bucket.SDK.ListObjectsV2(f.T.Context(), input)
+	require.NoError(f.T, err)
 	return len(records.Contents)
 }
 
-func (f *fixture) waitForPermissionRecords(expectedCount int) {
-	f.waitUntil(func() error {
-		return compareContent(fmt.Sprint(expectedCount), fmt.Append(nil, f.countPermissionRecords()))
+func waitForPermissionRecords(f *e2e.Fixture, expectedCount int) {
+	f.WaitUntil(func() error {
+		return e2e.CompareContent(fmt.Sprint(expectedCount), fmt.Append(nil, countPermissionRecords(f)))
 	})
 }
 
-func (f *fixture) holdPermissionRecords() {
-	f.applyToGateways(control.Rule{
-		Action: control.Hold, Operations: writeOperations, KeyPrefix: permissionRecordPrefix,
+func holdPermissionRecords(f *e2e.Fixture) {
+	f.ApplyToGateways(control.Rule{
+		Action: control.Hold, Operations: e2e.WriteOperations, KeyPrefix: permissionRecordPrefix,
 	})
 }
 
 func TestKeptPermissionsSurviveTheLossOfTheClusterDirectlyAfterTheImport(t *testing.T) {
-	f := startSmallCluster(t)
-	f.overwritePrivateFile("overwritten")
-	f.startSuccessorCluster()
-	f.requirePermissions(map[string]string{"overwritten": "1001:1001 600"})
-	require.Equal(t, []string{"newer"}, f.readAllVersions()["overwritten"])
+	f := e2e.StartSmallCluster(t)
+	overwritePrivateFile(f, "overwritten")
+	f.StartSuccessorCluster()
+	f.RequirePermissions(map[string]string{"overwritten": "1001:1001 600"})
+	require.Equal(t, []string{"newer"}, f.ReadAllVersions()["overwritten"])
 }
 
 func TestInheritedPermissionsSurviveTheLossOfTheClusterDirectlyAfterAChmod(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -m 700 inbox")
-	f.importObject("inbox/doc", "body")
-	f.importObject("inbox/year/doc", "body")
-	f.hosts[0].runScript("chmod 777 inbox")
-	f.runTool("sync", f.directory)
-	f.startSuccessorCluster()
-	f.requirePermissions(map[string]string{
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 700 inbox")
+	f.ImportObject("inbox/doc", "body")
+	f.ImportObject("inbox/year/doc", "body")
+	f.Hosts[0].RunScript("chmod 777 inbox")
+	f.RunTool("sync", f.Directory)
+	f.StartSuccessorCluster()
+	f.RequirePermissions(map[string]string{
 		"inbox": "0:0 777", "inbox/doc": "0:0 600", "inbox/year": "0:0 700", "inbox/year/doc": "0:0 600",
 	})
 }
 
 func TestWiderMarkerWaitsForThePermissionsOfItsEntriesAcrossACrash(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -m 700 inbox")
-	f.importObject("inbox/doc", "body")
-	f.runTool("sync", f.directory)
-	f.applyToGateways(control.Rule{
-		Action: control.Deny, Operations: writeOperations, KeyPrefix: permissionRecordPrefix,
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 700 inbox")
+	f.ImportObject("inbox/doc", "body")
+	f.RunTool("sync", f.Directory)
+	f.ApplyToGateways(control.Rule{
+		Action: control.Deny, Operations: e2e.WriteOperations, KeyPrefix: permissionRecordPrefix,
 	})
-	f.hosts[0].runScript("chmod 777 inbox")
-	f.restartFirstGateway()
-	f.waitForClusterStatus(func(report *admin.Status) bool {
+	f.Hosts[0].RunScript("chmod 777 inbox")
+	f.RestartFirstGateway()
+	f.WaitForClusterStatus(func(report *admin.Status) bool {
 		return len(report.StuckKeys) == 1 && strings.HasSuffix(report.StuckKeys[0].Key, "inbox/")
 	})
-	require.Equal(t, "0040700", f.headObject("inbox/").Metadata["file-permissions"])
-	f.setStoreFaults(control.Faults{})
-	f.runTool("sync", f.directory)
-	f.startSuccessorCluster()
-	f.requirePermissions(map[string]string{"inbox": "0:0 777", "inbox/doc": "0:0 600"})
+	require.Equal(t, "0040700", f.HeadObject("inbox/").Metadata["file-permissions"])
+	f.SetStoreFaults(control.Faults{})
+	f.RunTool("sync", f.Directory)
+	f.StartSuccessorCluster()
+	f.RequirePermissions(map[string]string{"inbox": "0:0 777", "inbox/doc": "0:0 600"})
 }
 
 func TestWiderRootWaitsForThePermissionsOfItsEntries(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("chmod 700 ..")
-	input := &s3.PutObjectInput{Bucket: f.bucket.Bucket, Key: new("doc"), Body: strings.NewReader("body")}
-	_, err := f.bucket.SDK.PutObject(t.Context(), input)
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("chmod 700 ..")
+	input := &s3.PutObjectInput{Bucket: f.Bucket.Bucket, Key: new("doc"), Body: strings.NewReader("body")}
+	_, err := f.Bucket.SDK.PutObject(t.Context(), input)
 	require.NoError(t, err)
-	f.waitForOutput(f.hosts[0], "stat -c %a ../doc", "600")
-	f.hosts[0].runScript("chmod 777 ..")
-	f.startSuccessorCluster()
-	f.requirePermissions(map[string]string{"..": "0:0 777", "../doc": "0:0 600"})
+	f.WaitForOutput(f.Hosts[0], "stat -c %a ../doc", "600")
+	f.Hosts[0].RunScript("chmod 777 ..")
+	f.StartSuccessorCluster()
+	f.RequirePermissions(map[string]string{"..": "0:0 777", "../doc": "0:0 600"})
 }
 
 func TestWiderMarkerOfAnObjectClientLeavesRecords(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -m 700 inbox")
-	f.importObject("inbox/doc", "body")
-	f.runTool("sync", f.directory)
-	f.putObjectWithUserMetadata("inbox/", "", map[string]string{"file-permissions": "0040755"})
-	f.waitForPermissionRecords(1)
-	f.startSuccessorCluster()
-	f.requirePermissions(map[string]string{"inbox": "0:0 755", "inbox/doc": "0:0 600"})
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 700 inbox")
+	f.ImportObject("inbox/doc", "body")
+	f.RunTool("sync", f.Directory)
+	f.PutObjectWithUserMetadata("inbox/", "", map[string]string{"file-permissions": "0040755"})
+	waitForPermissionRecords(f, 1)
+	f.StartSuccessorCluster()
+	f.RequirePermissions(map[string]string{"inbox": "0:0 755", "inbox/doc": "0:0 600"})
 }
 
 func TestPutOverAPrivateFileIsNotImportedBeforeItsRecord(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("echo -n old > doc; chmod 600 doc")
-	f.runTool("drain")
-	f.holdPermissionRecords()
-	f.putObject("doc", "new")
-	f.waitForHeldRequests(true)
-	f.hosts[0].requireContent("doc", "old")
-	f.setStoreFaults(control.Faults{})
-	f.waitForOutput(f.hosts[0], "cat doc", "new")
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("echo -n old > doc; chmod 600 doc")
+	f.RunTool("drain")
+	holdPermissionRecords(f)
+	f.PutObject("doc", "new")
+	f.WaitForHeldRequests(true)
+	f.Hosts[0].RequireContent("doc", "old")
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForOutput(f.Hosts[0], "cat doc", "new")
 }
 
 func TestPutUnderOrdinaryPermissionsNeedsNoRecord(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("echo -n old > public; chown 1001:1001 public; chmod 644 public; mkdir -m 700 inbox")
-	f.runTool("drain")
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("echo -n old > public; chown 1001:1001 public; chmod 644 public; mkdir -m 700 inbox")
+	f.RunTool("drain")
 	for _, body := range []string{"first", "second"} {
 		for _, key := range []string{"public", "new", "inbox/doc"} {
-			f.importObject(key, body)
+			f.ImportObject(key, body)
 		}
 	}
-	f.hosts[0].runScript("chmod 500 inbox")
-	f.runTool("sync", f.directory)
-	require.Zero(t, f.countPermissionRecords())
+	f.Hosts[0].RunScript("chmod 500 inbox")
+	f.RunTool("sync", f.Directory)
+	require.Zero(t, countPermissionRecords(f))
 }
 
 func TestDeleteOfAPrivateVersionByItsIDRemovesItsBytes(t *testing.T) {
-	f := startSmallCluster(t)
-	f.overwritePrivateFile("doc")
-	version := f.putObject("doc", "withdrawn")
-	f.waitForOutput(f.hosts[0], "cat doc", "withdrawn")
-	f.runTool("drain")
-	f.deleteVersionPermanently("doc", version)
-	f.runTool("sync", f.directory)
-	f.hosts[0].requireContent("doc", "newer")
-	require.Equal(t, []string{"newer"}, f.readAllVersions()["doc"])
-	f.startSuccessorCluster()
-	f.requirePermissions(map[string]string{"doc": "1001:1001 600"})
+	f := e2e.StartSmallCluster(t)
+	overwritePrivateFile(f, "doc")
+	version := f.PutObject("doc", "withdrawn")
+	f.WaitForOutput(f.Hosts[0], "cat doc", "withdrawn")
+	f.RunTool("drain")
+	f.DeleteVersionPermanently("doc", version)
+	f.RunTool("sync", f.Directory)
+	f.Hosts[0].RequireContent("doc", "newer")
+	require.Equal(t, []string{"newer"}, f.ReadAllVersions()["doc"])
+	f.StartSuccessorCluster()
+	f.RequirePermissions(map[string]string{"doc": "1001:1001 600"})
 }
 
 func TestUploadThatSpansADrainKeepsItsNameAndThePermissionsOfItsFile(t *testing.T) {
-	f := startSmallCluster(t)
-	f.overwritePrivateFile("doc")
-	_, err := f.bucket.PutMultipart(t.Context(), "doc", []byte("upload"), func() { f.runTool("drain") })
+	f := e2e.StartSmallCluster(t)
+	overwritePrivateFile(f, "doc")
+	_, err := f.Bucket.PutMultipart(t.Context(), "doc", []byte("upload"), func() { f.RunTool("drain") })
 	require.NoError(t, err)
-	f.waitForTree(tree{"doc": "upload"})
-	f.deleteNoncurrentVersions()
-	f.startSuccessorCluster()
-	f.requirePermissions(map[string]string{"doc": "1001:1001 600"})
+	f.WaitForTree(e2e.Tree{"doc": "upload"})
+	f.DeleteNoncurrentVersions()
+	f.StartSuccessorCluster()
+	f.RequirePermissions(map[string]string{"doc": "1001:1001 600"})
 }
 
 func TestPutUnderTheOldPrefixOfAMoveKeepsRecordedPermissions(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -m 755 job")
-	f.overwritePrivateFile("job/doc")
-	release := f.holdExports("done/")
-	f.hosts[0].runScript("mv job done")
-	f.putObject("job/doc", "later")
-	f.waitForOutput(f.hosts[0], "cat job/doc", "later")
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 755 job")
+	overwritePrivateFile(f, "job/doc")
+	release := f.HoldExports("done/")
+	f.Hosts[0].RunScript("mv job done")
+	f.PutObject("job/doc", "later")
+	f.WaitForOutput(f.Hosts[0], "cat job/doc", "later")
 	release()
-	f.requirePermissions(map[string]string{"job/doc": "1001:1001 600", "done/doc": "1001:1001 600"})
+	f.RequirePermissions(map[string]string{"job/doc": "1001:1001 600", "done/doc": "1001:1001 600"})
 }
 
 func TestRestoreDirectlyAfterAnUnlinkKeepsPermissionsThatNoVersionStores(t *testing.T) {
-	f := startSmallCluster(t)
-	f.overwritePrivateFile("doc")
-	version := *f.headObject("doc").VersionId
-	require.NoError(t, f.hosts[0].Unlink("doc"))
-	f.runTool("sync", f.directory)
-	f.runTool("restore", f.directory+"/doc", "--version", version)
-	f.requirePermissions(map[string]string{"doc": "1001:1001 600"})
+	f := e2e.StartSmallCluster(t)
+	overwritePrivateFile(f, "doc")
+	version := *f.HeadObject("doc").VersionId
+	require.NoError(t, f.Hosts[0].Unlink("doc"))
+	f.RunTool("sync", f.Directory)
+	f.RunTool("restore", f.Directory+"/doc", "--version", version)
+	f.RequirePermissions(map[string]string{"doc": "1001:1001 600"})
 }
 
 func TestMarkerWithoutPermissionsOverAPrivateDirectoryGetsThem(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -m 700 inbox")
-	f.runTool("sync", f.directory)
-	f.putObject("inbox/", "")
-	f.waitForStoredMode("inbox/")
-	f.deleteNoncurrentVersions()
-	f.startSuccessorCluster()
-	f.requirePermissions(map[string]string{"inbox": "0:0 700"})
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 700 inbox")
+	f.RunTool("sync", f.Directory)
+	f.PutObject("inbox/", "")
+	waitForStoredMode(f, "inbox/")
+	f.DeleteNoncurrentVersions()
+	f.StartSuccessorCluster()
+	f.RequirePermissions(map[string]string{"inbox": "0:0 700"})
 }
 
 func TestExportOfAMarkerOpensNoDirectoryThatAnObjectClientHasClosed(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -m 777 inbox")
-	f.runTool("sync", f.directory)
-	release := f.holdExports("inbox/")
-	f.hosts[0].runScript("chmod 775 inbox")
-	f.waitForHeldRequests(true)
-	f.putObjectWithUserMetadata("inbox/", "", map[string]string{"file-permissions": "0040750"})
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 777 inbox")
+	f.RunTool("sync", f.Directory)
+	release := f.HoldExports("inbox/")
+	f.Hosts[0].RunScript("chmod 775 inbox")
+	f.WaitForHeldRequests(true)
+	f.PutObjectWithUserMetadata("inbox/", "", map[string]string{"file-permissions": "0040750"})
 	release()
-	f.waitForOutput(f.hosts[0], "stat -c %a inbox", "750")
-	f.waitUntil(func() error {
-		return compareContent("0040750", []byte(f.headObject("inbox/").Metadata["file-permissions"]))
+	f.WaitForOutput(f.Hosts[0], "stat -c %a inbox", "750")
+	f.WaitUntil(func() error {
+		return e2e.CompareContent("0040750", []byte(f.HeadObject("inbox/").Metadata["file-permissions"]))
 	})
 }
 
 func TestPrivateDirectoryDirectlyAfterAWiderMarkerKeepsItsKeysPrivate(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -m 700 inbox")
-	f.runTool("sync", f.directory)
-	f.putObjectWithUserMetadata("inbox/", "", map[string]string{"file-permissions": "0040755"})
-	f.waitForOutput(f.hosts[0], "stat -c %a inbox", "755")
-	f.hosts[0].runScript("mkdir -m 700 inbox/private")
-	f.importObject("inbox/private/doc", "body")
-	f.hosts[0].runScript("chmod 700 inbox")
-	f.importObject("inbox/doc", "body")
-	f.requirePermissions(map[string]string{"inbox/private/doc": "0:0 600", "inbox/doc": "0:0 600"})
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 700 inbox")
+	f.RunTool("sync", f.Directory)
+	f.PutObjectWithUserMetadata("inbox/", "", map[string]string{"file-permissions": "0040755"})
+	f.WaitForOutput(f.Hosts[0], "stat -c %a inbox", "755")
+	f.Hosts[0].RunScript("mkdir -m 700 inbox/private")
+	f.ImportObject("inbox/private/doc", "body")
+	f.Hosts[0].RunScript("chmod 700 inbox")
+	f.ImportObject("inbox/doc", "body")
+	f.RequirePermissions(map[string]string{"inbox/private/doc": "0:0 600", "inbox/doc": "0:0 600"})
 }
 
 func TestPutOfEqualBytesDuringThePermissionRecordOfItsKeyKeepsItsMetadata(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -m 700 opened")
-	f.importObject("opened/doc", "body")
-	f.holdPermissionRecords()
-	f.hosts[0].runScript("chmod 755 opened")
-	f.waitForHeldRequests(true)
-	f.putObjectWithUserMetadata("opened/doc", "body", map[string]string{"state": "approved"})
-	f.setStoreFaults(control.Faults{})
-	f.runTool("sync", f.directory)
-	require.Equal(t, "approved", f.headObject("opened/doc").Metadata["state"])
-	require.Equal(t, "opened/doc 600", f.hosts[0].runScript("stat -c '%n %a' opened/*"))
-	f.startSuccessorCluster()
-	f.requirePermissions(map[string]string{"opened/doc": "0:0 600"})
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 700 opened")
+	f.ImportObject("opened/doc", "body")
+	holdPermissionRecords(f)
+	f.Hosts[0].RunScript("chmod 755 opened")
+	f.WaitForHeldRequests(true)
+	f.PutObjectWithUserMetadata("opened/doc", "body", map[string]string{"state": "approved"})
+	f.SetStoreFaults(control.Faults{})
+	f.RunTool("sync", f.Directory)
+	require.Equal(t, "approved", f.HeadObject("opened/doc").Metadata["state"])
+	require.Equal(t, "opened/doc 600", f.Hosts[0].RunScript("stat -c '%n %a' opened/*"))
+	f.StartSuccessorCluster()
+	f.RequirePermissions(map[string]string{"opened/doc": "0:0 600"})
 }
 
 func TestPermissionCheckKeepsTheAuthorOfAnUnexportedRename(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startMinimalCluster(t, "--export-delay=20s", "--permission-check-interval=1s")
-	f.hosts[0].runScript("mkdir -m 700 inbox; mkdir -m 755 public")
-	f.importObject("inbox/doc", "body")
-	f.runTool("sync", f.directory)
-	f.hosts[0].runScript("mv inbox/doc public")
-	f.waitForStoredMode("public/doc")
-	require.Regexp(t, "^0@", f.headObject("public/doc").Metadata["duplexfs-author"])
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartMinimalCluster(t, "--export-delay=20s", "--permission-check-interval=1s")
+	f.Hosts[0].RunScript("mkdir -m 700 inbox; mkdir -m 755 public")
+	f.ImportObject("inbox/doc", "body")
+	f.RunTool("sync", f.Directory)
+	f.Hosts[0].RunScript("mv inbox/doc public")
+	waitForStoredMode(f, "public/doc")
+	require.Regexp(t, "^0@", f.HeadObject("public/doc").Metadata["duplexfs-author"])
 }

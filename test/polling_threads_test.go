@@ -1,10 +1,14 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 func TestSynchronousHandleReadsTheLockedRevisionBesideAPollingThread(t *testing.T) {
-	f := useSharedCluster(t)
-	f.runPython(`
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
 def increment_counter(directory):
     counter, lock = os.open(directory + "counter", os.O_RDWR | os.O_DSYNC), os.open(directory + "lock", os.O_RDWR)
     def poll_counter():
@@ -20,11 +24,11 @@ write_file(local + "counter", b"00000000")
 write_file(local + "lock", b"")
 join_processes([start_process(increment_counter, directory) for directory in (local, remote)])
 require_equal(int(read_file(local + "counter")), 400)`)
-	f.waitForTree(tree{"counter": "00000400", "lock": ""})
+	f.WaitForTree(e2e.Tree{"counter": "00000400", "lock": ""})
 }
 
 func TestSendfileCopiesTheLengthOfFstatBesideAPollingThread(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 def copy_and_resize(directory, size):
     data, lock = os.open(directory + "data", os.O_RDWR), os.open(directory + "lock", os.O_RDWR)
     def poll_size():

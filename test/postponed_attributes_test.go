@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 const newFilePrelude = `
@@ -22,13 +23,13 @@ def describe(path):
 
 // A busy machine can delay a call beyond the creator's priority, so one file with two commands proves the rule.
 func TestExtractedFileTakesTwoCommandsAndKeepsItsAttributes(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2})
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2})
 	fileCount := 0
-	f.waitUntil(func() error {
+	f.WaitUntil(func() error {
 		fileCount++
-		counts := f.countRequests(func() error {
-			_, err := f.tryPython(newFilePrelude + fmt.Sprintf("name = 'doc%d'", fileCount) + `
+		counts := countRequests(f, func() error {
+			_, err := f.TryPython(newFilePrelude + fmt.Sprintf("name = 'doc%d'", fileCount) + `
 descriptor = create(name)
 os.utime(descriptor, (1000, 2000))
 os.fchown(descriptor, 1001, 1002)
@@ -45,12 +46,12 @@ for side in (local, remote):
 		}
 		return nil
 	})
-	f.waitForObject("doc1", "body")
-	require.Equal(t, "0100640", f.headObject("doc1").Metadata["file-permissions"])
+	f.WaitForObject("doc1", "body")
+	require.Equal(t, "0100640", f.HeadObject("doc1").Metadata["file-permissions"])
 }
 
 func TestAttributesOfAnUnsavedFileKeepTheirOrder(t *testing.T) {
-	skipUnlessRoot(t)
+	e2e.SkipUnlessRoot(t)
 	for name, program := range map[string]string{
 		"a narrower mode applies at once": `
 descriptor = create("doc", 0o644)
@@ -96,6 +97,6 @@ assert os.stat(local + "doc").st_mtime > 2000
 os.close(descriptor)
 assert os.stat(remote + "doc").st_mtime > 2000`,
 	} {
-		t.Run(name, func(t *testing.T) { useSharedCluster(t).runPython(newFilePrelude + program) })
+		t.Run(name, func(t *testing.T) { e2e.UseSharedCluster(t).RunPython(newFilePrelude + program) })
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -25,51 +26,51 @@ func TestPrefixHostKeepsItsEditOfAMovedFileThatIsReplaced(t *testing.T) {
 		"directory removed":       {true, "rm -r new"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startSmallCluster(t)
-			content := generateContent(1, 8<<20)
-			f.hosts[0].runScript("mkdir intake west")
-			f.importObject("intake/scan", content)
-			host := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
-			f.runTool("sync", f.directory)
-			release := f.holdExports("west/")
-			f.hosts[0].runScript("mv intake west/new")
-			reader, writer := host.openFile("new/scan", os.O_RDONLY), host.startWrite("new/scan", os.O_WRONLY, "edit")
+			f := e2e.StartSmallCluster(t)
+			content := e2e.GenerateContent(1, 8<<20)
+			f.Hosts[0].RunScript("mkdir intake west")
+			f.ImportObject("intake/scan", content)
+			host := f.AddRestrictedHost(pki.Identity{Prefix: f.Directory + "/west/"})
+			f.RunTool("sync", f.Directory)
+			release := f.HoldExports("west/")
+			f.Hosts[0].RunScript("mv intake west/new")
+			reader, writer := host.OpenFile("new/scan", os.O_RDONLY), host.StartWrite("new/scan", os.O_WRONLY, "edit")
 			if scenario.isExported {
 				release()
-				f.runTool("sync", f.directory)
+				f.RunTool("sync", f.Directory)
 			}
-			f.hosts[0].runScript("cd west; " + scenario.script)
+			f.Hosts[0].RunScript("cd west; " + scenario.script)
 			release()
 			if name == "rewritten before export" { // The edit loses to a file save.
 				require.ErrorIs(t, writer.Close(), syscall.EIO)
 			} else {
 				require.NoError(t, writer.Close())
 			}
-			requireHandleContent(t, reader, content)
-			requireHandleContent(t, host.openFile(host.runScript("ls new/scan.conflict-*"), os.O_RDONLY), "edit"+content[4:])
+			e2e.RequireHandleContent(t, reader, content)
+			e2e.RequireHandleContent(t, host.OpenFile(host.RunScript("ls new/scan.conflict-*"), os.O_RDONLY), "edit"+content[4:])
 		})
 	}
 }
 
 func TestPrefixMountFollowsItsPathAfterARename(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -p claims/west/inner; echo first > claims/west/inner/doc")
-	host := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/claims/west/"})
-	require.Equal(t, "first", host.runScript("cat inner/doc"))
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -p claims/west/inner; echo first > claims/west/inner/doc")
+	host := f.AddRestrictedHost(pki.Identity{Prefix: f.Directory + "/claims/west/"})
+	require.Equal(t, "first", host.RunScript("cat inner/doc"))
 	for _, renamed := range []string{"claims/west", "claims"} {
-		f.hosts[0].runScript(fmt.Sprintf("mv %s %[1]s.old; mkdir -p claims/west/inner; echo %[1]s > claims/west/inner/doc", renamed))
-		require.Equal(t, "inner\n"+renamed, host.runScript("ls; cat inner/doc"))
+		f.Hosts[0].RunScript(fmt.Sprintf("mv %s %[1]s.old; mkdir -p claims/west/inner; echo %[1]s > claims/west/inner/doc", renamed))
+		require.Equal(t, "inner\n"+renamed, host.RunScript("ls; cat inner/doc"))
 	}
-	f.hosts[0].runScript("mv claims/west archive")
-	require.Empty(t, host.runScript("ls; echo last > doc"))
-	require.Equal(t, "inner\nlast", f.hosts[0].runScript("ls archive; cat claims/west/doc"))
+	f.Hosts[0].RunScript("mv claims/west archive")
+	require.Empty(t, host.RunScript("ls; echo last > doc"))
+	require.Equal(t, "inner\nlast", f.Hosts[0].RunScript("ls archive; cat claims/west/doc"))
 }
 
 func TestPrefixAppliesOnceADirectoryRenameReturns(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir west; for index in {0..9}; do mkdir -p $index/a/b/c/d; echo body > $index/a/b/c/d/doc; done")
-	host := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
-	f.hosts[0].runScript(`python3 - "` + host.directory + `" <<'END'
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir west; for index in {0..9}; do mkdir -p $index/a/b/c/d; echo body > $index/a/b/c/d/doc; done")
+	host := f.AddRestrictedHost(pki.Identity{Prefix: f.Directory + "/west/"})
+	f.Hosts[0].RunScript(`python3 - "` + host.Directory + `" <<'END'
 import os, sys
 for name in map(str, range(10)):
     os.rename(name, f"west/{name}")
@@ -98,30 +99,30 @@ func TestSaveToFileThatLeftThePrefixBecomesConflictCopy(t *testing.T) {
 		"root of the host": {os.O_WRONLY, "mv west east/", "scan", "600 edit-more5678"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startSmallCluster(t)
-			f.hosts[0].runScript("mkdir -p west/new east; echo -n original-5678 > west/new/scan")
-			host := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
-			f.runTool("sync", f.directory)
-			writer := host.startWrite("new/scan", variant.flags, "edit")
-			f.hosts[0].runScript(variant.script)
+			f := e2e.StartSmallCluster(t)
+			f.Hosts[0].RunScript("mkdir -p west/new east; echo -n original-5678 > west/new/scan")
+			host := f.AddRestrictedHost(pki.Identity{Prefix: f.Directory + "/west/"})
+			f.RunTool("sync", f.Directory)
+			writer := host.StartWrite("new/scan", variant.flags, "edit")
+			f.Hosts[0].RunScript(variant.script)
 			require.NoError(t, errors.Join(writer.Sync(), writer.WriteRange(4, []byte("-more")), writer.Close()))
-			f.runTool("sync", f.directory)
-			require.Equal(t, variant.expected, host.runScript("stat --printf '%a ' "+variant.copy+".conflict-*; cat "+variant.copy+".conflict-*"))
-			require.Empty(t, f.hosts[0].runScript("grep -rl edit east || true"))
+			f.RunTool("sync", f.Directory)
+			require.Equal(t, variant.expected, host.RunScript("stat --printf '%a ' "+variant.copy+".conflict-*; cat "+variant.copy+".conflict-*"))
+			require.Empty(t, f.Hosts[0].RunScript("grep -rl edit east || true"))
 		})
 	}
 }
 
 // editFileThatWasMovedIn writes to a file whose handle refers to the version at its former key, outside the host's prefix.
-func editFileThatWasMovedIn(t *testing.T, content string) (f *fixture, host *process, writer *fileagent.File, releaseExports func()) {
-	f = startSmallCluster(t)
-	f.hosts[0].runScript("mkdir intake west east")
-	f.importObject("intake/scan", content)
-	host = f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
-	f.runTool("sync", f.directory)
-	releaseExports = f.holdExports("west/")
-	f.hosts[0].runScript("mv intake west/new")
-	return f, host, host.startWrite("new/scan", os.O_WRONLY, "edit"), releaseExports
+func editFileThatWasMovedIn(t *testing.T, content string) (f *e2e.Fixture, host *e2e.Process, writer *fileagent.File, releaseExports func()) {
+	f = e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir intake west east")
+	f.ImportObject("intake/scan", content)
+	host = f.AddRestrictedHost(pki.Identity{Prefix: f.Directory + "/west/"})
+	f.RunTool("sync", f.Directory)
+	releaseExports = f.HoldExports("west/")
+	f.Hosts[0].RunScript("mv intake west/new")
+	return f, host, host.StartWrite("new/scan", os.O_WRONLY, "edit"), releaseExports
 }
 
 func TestPrefixHostKeepsItsEditOfAFileThatWasMovedInAndOut(t *testing.T) {
@@ -130,35 +131,35 @@ func TestPrefixHostKeepsItsEditOfAFileThatWasMovedInAndOut(t *testing.T) {
 		"removed outside": {"rm east/new/scan; mv east/new west/", "new/scan"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			content := generateContent(1, 8<<20)
+			content := e2e.GenerateContent(1, 8<<20)
 			f, host, writer, releaseExports := editFileThatWasMovedIn(t, content)
 			releaseExports()
-			f.runTool("sync", f.directory)
-			f.hosts[0].runScript("mv west/new east/")
-			f.runTool("sync", f.directory)
-			f.hosts[0].runScript(variant.script)
+			f.RunTool("sync", f.Directory)
+			f.Hosts[0].RunScript("mv west/new east/")
+			f.RunTool("sync", f.Directory)
+			f.Hosts[0].RunScript(variant.script)
 			require.NoError(t, writer.Close())
-			requireHandleContent(t, host.openFile(host.runScript("ls "+variant.copy+".conflict-*"), os.O_RDONLY), "edit"+content[4:])
+			e2e.RequireHandleContent(t, host.OpenFile(host.RunScript("ls "+variant.copy+".conflict-*"), os.O_RDONLY), "edit"+content[4:])
 		})
 	}
 }
 
 func TestPrefixHostKeepsItsEditOfAFileThatLeftBeforeAnyExport(t *testing.T) {
-	content := generateContent(1, 8<<20)
+	content := e2e.GenerateContent(1, 8<<20)
 	f, host, writer, _ := editFileThatWasMovedIn(t, content)
-	f.hosts[0].runScript("mv west/new east/") // No version of the file has had a key inside the prefix.
+	f.Hosts[0].RunScript("mv west/new east/") // No version of the file has had a key inside the prefix.
 	require.NoError(t, writer.Close())
-	requireHandleContent(t, host.openFile(host.runScript("ls scan.conflict-*"), os.O_RDONLY), "edit"+content[4:])
+	e2e.RequireHandleContent(t, host.OpenFile(host.RunScript("ls scan.conflict-*"), os.O_RDONLY), "edit"+content[4:])
 }
 
 func TestPrefixHostKeepsItsEditOfAFileThatWasRemovedOutsideThePrefix(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir west; for index in {0..7}; do mkdir west/$index trash-$index; echo -n original > west/$index/scan; done")
-	host := f.addRestrictedHost(pki.Identity{Prefix: f.directory + "/west/"})
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir west; for index in {0..7}; do mkdir west/$index trash-$index; echo -n original > west/$index/scan; done")
+	host := f.AddRestrictedHost(pki.Identity{Prefix: f.Directory + "/west/"})
 	for index := range 8 { // The two directories must be on different shards.
-		writer := host.startWrite(fmt.Sprint(index, "/scan"), os.O_WRONLY, "edit")
-		f.hosts[0].runScript(fmt.Sprintf("mv west/%d/scan trash-%[1]d; rm trash-%[1]d/scan", index))
+		writer := host.StartWrite(fmt.Sprint(index, "/scan"), os.O_WRONLY, "edit")
+		f.Hosts[0].RunScript(fmt.Sprintf("mv west/%d/scan trash-%[1]d; rm trash-%[1]d/scan", index))
 		require.NoError(t, writer.Close())
-		require.Equal(t, "editinal", host.runScript(fmt.Sprint("cat ", index, "/scan.conflict-*")))
+		require.Equal(t, "editinal", host.RunScript(fmt.Sprint("cat ", index, "/scan.conflict-*")))
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // newRefusalPage answers as a proxy does that refuses a request by itself.
@@ -27,24 +29,24 @@ func newRefusalPage(httpStatus int) http.HandlerFunc {
 func TestRefusalPageDuringTheProbeChangesNoCapability(t *testing.T) {
 	for _, httpStatus := range []int{http.StatusBadRequest, http.StatusForbidden} {
 		t.Run(http.StatusText(httpStatus), func(t *testing.T) {
-			f, proxy := startProxiedCluster(t)
+			f, proxy := e2e.StartProxiedCluster(t)
 			readCapabilities := func() string {
-				content, err := os.ReadFile(filepath.Join(f.cluster.Gateways[0].DataDirectory, "capabilities.json"))
+				content, err := os.ReadFile(filepath.Join(f.Cluster.Gateways[0].DataDirectory, "capabilities.json"))
 				require.NoError(t, err)
 				return string(content)
 			}
 			expected := readCapabilities()
 			var copyCount atomic.Int32
-			proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+			proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 				if strings.Contains(request.Header.Get("X-Amz-Copy-Source"), "/probe/") && copyCount.Add(1) <= 2 {
 					newRefusalPage(httpStatus)(writer, request)
 					return
 				}
-				proxy.store.ServeHTTP(writer, request)
+				proxy.Store.ServeHTTP(writer, request)
 			})
-			f.restartFirstGateway()
-			f.waitUntil(func() error { return f.hosts[0].WriteFile("document", []byte("saved")) })
-			f.waitForObject("document", "saved")
+			f.RestartFirstGateway()
+			f.WaitUntil(func() error { return f.Hosts[0].WriteFile("document", []byte("saved")) })
+			f.WaitForObject("document", "saved")
 			require.Equal(t, expected, readCapabilities())
 			require.Greater(t, copyCount.Load(), int32(2))
 		})
@@ -53,32 +55,32 @@ func TestRefusalPageDuringTheProbeChangesNoCapability(t *testing.T) {
 
 func TestRefusalPageDeniesNoRead(t *testing.T) {
 	const outageDuration = 2 * time.Second
-	f, proxy := startProxiedCluster(t)
-	f.importObject("document", "first")
-	f.runTool("sync", f.directory)
-	proxy.setHandler(newRefusalPage(http.StatusForbidden))
-	timer := time.AfterFunc(outageDuration, proxy.resetHandler)
+	f, proxy := e2e.StartProxiedCluster(t)
+	f.ImportObject("document", "first")
+	f.RunTool("sync", f.Directory)
+	proxy.SetHandler(newRefusalPage(http.StatusForbidden))
+	timer := time.AfterFunc(outageDuration, proxy.ResetHandler)
 	defer timer.Stop()
-	f.hosts[0].requireContent("document", "first")
+	f.Hosts[0].RequireContent("document", "first")
 }
 
 func TestRefusalPageLeavesNoExportWithAnUnknownOutcome(t *testing.T) {
-	f, proxy := startProxiedCluster(t)
+	f, proxy := e2e.StartProxiedCluster(t)
 	var withheldCount, forwardedCount atomic.Int32
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		switch {
-		case isRequestTo(request, http.MethodPut, "withheld") && withheldCount.Add(1) == 1:
+		case e2e.IsRequestTo(request, http.MethodPut, "withheld") && withheldCount.Add(1) == 1:
 			newRefusalPage(http.StatusForbidden)(writer, request)
-		case isRequestTo(request, http.MethodPut, "forwarded") && forwardedCount.Add(1) == 1:
-			proxy.store.ServeHTTP(httptest.NewRecorder(), copyRequest(request))
+		case e2e.IsRequestTo(request, http.MethodPut, "forwarded") && forwardedCount.Add(1) == 1:
+			proxy.Store.ServeHTTP(httptest.NewRecorder(), e2e.CopyRequest(request))
 			newRefusalPage(http.StatusForbidden)(writer, request)
 		default:
-			proxy.store.ServeHTTP(writer, request)
+			proxy.Store.ServeHTTP(writer, request)
 		}
 	})
-	f.hosts[0].runScript("echo -n saved > withheld; echo -n saved > forwarded")
-	f.runTool("sync", f.directory)
-	f.waitForTree(tree{"withheld": "saved", "forwarded": "saved"})
+	f.Hosts[0].RunScript("echo -n saved > withheld; echo -n saved > forwarded")
+	f.RunTool("sync", f.Directory)
+	f.WaitForTree(e2e.Tree{"withheld": "saved", "forwarded": "saved"})
 	require.EqualValues(t, 1, forwardedCount.Load())
-	require.NoError(t, checkMetric(f.cluster.Gateways[0].DebugAddress, "duplexfs_export_unknown_outcomes_total", 0))
+	require.NoError(t, e2e.CheckMetric(f.Cluster.Gateways[0].DebugAddress, "duplexfs_export_unknown_outcomes_total", 0))
 }

@@ -11,82 +11,76 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // startShell returns a function that runs one line in a shell that stays in directory, and returns its output.
-func (p *process) startShell(directory string) (runLine func(string) string) {
-	command := exec.CommandContext(p.t.Context(), "bash")
+func startShell(p *e2e.Process, directory string) (runLine func(string) string) {
+	command := exec.CommandContext(p.T.Context(), "bash")
 	input, err := command.StdinPipe()
-	require.NoError(p.t, err)
+	require.NoError(p.T, err)
 	output, err := command.StdoutPipe()
-	require.NoError(p.t, err)
-	require.NoError(p.t, command.Start())
-	p.t.Cleanup(func() { _ = command.Wait() })
+	require.NoError(p.T, err)
+	require.NoError(p.T, command.Start())
+	p.T.Cleanup(func() { _ = command.Wait() })
 	reader := bufio.NewReader(output)
 	runLine = func(line string) string {
 		_, err := fmt.Fprintf(input, "{ %s; } 2>&1; printf '\\0'\n", line)
-		require.NoError(p.t, err)
+		require.NoError(p.T, err)
 		text, err := reader.ReadString(0)
-		require.NoError(p.t, err)
+		require.NoError(p.T, err)
 		return strings.Trim(text, "\n\x00")
 	}
-	require.Empty(p.t, runLine("export LC_ALL=C; cd "+p.directory+"/"+directory))
+	require.Empty(p.T, runLine("export LC_ALL=C; cd "+p.Directory+"/"+directory))
 	return runLine
 }
 
-// pruneDirectory deletes the only key below directory, and waits until that is gone from the first host.
-func (f *fixture) pruneDirectory(directory, key string) {
-	f.t.Helper()
-	f.deleteObject(directory + "/" + key)
-	f.waitForOutput(f.hosts[0], "[ ! -e "+directory+" ]", "")
-}
-
 func TestMountedDirectorySurvivesEmptyPrefix(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1, GatewayArgs: longLease})
-	f.importObject("north/inbox/first", "body")
-	host, err := f.cluster.AddRestrictedHost(t.Context(), pki.Identity{Prefix: f.directory + "/north/inbox/"})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.ImportObject("north/inbox/first", "body")
+	host, err := f.Cluster.AddRestrictedHost(t.Context(), pki.Identity{Prefix: f.Directory + "/north/inbox/"})
 	require.NoError(t, err)
-	poller := &process{t: t, directory: host.MountPath}
+	poller := &e2e.Process{T: t, Directory: host.MountPath}
 
-	f.pruneDirectory("north", "inbox/first")
-	require.Empty(t, poller.runScript("ls"))
-	f.putObject("north/inbox/second", "body")
-	f.waitForOutput(poller, "ls; cat second", "second\nbody")
+	f.PruneDirectory("north", "inbox/first")
+	require.Empty(t, poller.RunScript("ls"))
+	f.PutObject("north/inbox/second", "body")
+	f.WaitForOutput(poller, "ls; cat second", "second\nbody")
 
-	f.pruneDirectory("north", "inbox/second")
-	poller.runScript("echo -n body > third")
-	f.waitForTree(tree{"north/inbox/third": "body"})
+	f.PruneDirectory("north", "inbox/second")
+	poller.RunScript("echo -n body > third")
+	f.WaitForTree(e2e.Tree{"north/inbox/third": "body"})
 }
 
 func TestWorkingDirectorySurvivesEmptyPrefix(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("north/inbox/first", "body")
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("north/inbox/first", "body")
 	// The first host also looks the directory up while it is absent.
-	shells := []func(string) string{f.hosts[0].startShell("north/inbox"), f.hosts[1].startShell("north/inbox")}
-	runElsewhere := f.hosts[2].startShell(".")
+	shells := []func(string) string{startShell(f.Hosts[0], "north/inbox"), startShell(f.Hosts[1], "north/inbox")}
+	runElsewhere := startShell(f.Hosts[2], ".")
 	require.Empty(t, runElsewhere("exec 9< north/inbox"))
 
-	f.pruneDirectory("north", "inbox/first")
+	f.PruneDirectory("north", "inbox/first")
 	require.Empty(t, shells[0]("ls"))
-	f.importObject("north/inbox/second", "body")
+	f.ImportObject("north/inbox/second", "body")
 	for index, runLine := range shells {
-		require.Equal(t, "second\ninbox\n"+f.hosts[index].directory+"/north/inbox\nbody", runLine("ls; ls ..; readlink /proc/self/cwd; cat second"))
+		require.Equal(t, "second\ninbox\n"+f.Hosts[index].Directory+"/north/inbox\nbody", runLine("ls; ls ..; readlink /proc/self/cwd; cat second"))
 	}
 	require.Equal(t, "second", runElsewhere("ls /dev/fd/9/"))
 
-	f.pruneDirectory("north", "inbox/second")
+	f.PruneDirectory("north", "inbox/second")
 	require.Empty(t, shells[1]("echo -n body > third"))
 	require.Empty(t, shells[0]("mkdir fourth"))
-	f.waitForTree(tree{"north/inbox/third": "body", "north/inbox/fourth/": ""})
+	f.WaitForTree(e2e.Tree{"north/inbox/third": "body", "north/inbox/fourth/": ""})
 }
 
 func TestRemovedWorkingDirectoryStaysRemoved(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].runScript("mkdir spool")
-	runLine := f.hosts[1].startShell("spool")
-	f.hosts[0].runScript("rmdir spool")
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].RunScript("mkdir spool")
+	runLine := startShell(f.Hosts[1], "spool")
+	f.Hosts[0].RunScript("rmdir spool")
 	require.Contains(t, runLine("touch first"), "No such file")
-	f.hosts[0].runScript("mkdir spool")
+	f.Hosts[0].RunScript("mkdir spool")
 	require.Contains(t, runLine("touch second"), "No such file")
-	f.waitForTree(tree{"spool/": ""})
+	f.WaitForTree(e2e.Tree{"spool/": ""})
 }

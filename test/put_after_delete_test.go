@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestPutDirectlyAfterADeleteInheritsWhatDoesNotExposeTheFile(t *testing.T) {
@@ -21,41 +23,41 @@ func TestPutDirectlyAfterADeleteInheritsWhatDoesNotExposeTheFile(t *testing.T) {
 		{"other-writing-group-of-same-owner", "0:0 755", "0:50 660", "0:50 640"},
 		{"other-group-in-private", "0:0 700", "0:50 640", "0:0 600"},
 	}
-	f := startSmallCluster(t)
+	f := e2e.StartSmallCluster(t)
 	expected := map[string]string{"replaced": "1002:1002 666"}
-	f.hosts[0].runScript("echo -n old > replaced; chown 1002:1002 replaced; chmod 666 replaced")
+	f.Hosts[0].RunScript("echo -n old > replaced; chown 1002:1002 replaced; chmod 666 replaced")
 	for _, c := range cases {
-		f.hosts[0].runScript(fmt.Sprintf("set -- %s %s %s; mkdir $1; echo -n old > $1/doc; chown $2 $1; chmod $3 $1; chown $4 $1/doc; chmod $5 $1/doc", c.name, c.directory, c.deleted))
+		f.Hosts[0].RunScript(fmt.Sprintf("set -- %s %s %s; mkdir $1; echo -n old > $1/doc; chown $2 $1; chmod $3 $1; chown $4 $1/doc; chmod $5 $1/doc", c.name, c.directory, c.deleted))
 		expected[c.name+"/doc"] = c.expected
 	}
-	f.runTool("sync", f.directory)
-	f.cluster.Gateways[0].Kill()
-	f.putObject("replaced", "new")
+	f.RunTool("sync", f.Directory)
+	f.Cluster.Gateways[0].Kill()
+	f.PutObject("replaced", "new")
 	for _, c := range cases {
-		f.deleteObject(c.name + "/doc")
-		f.putObject(c.name+"/doc", "new")
+		f.DeleteObject(c.name + "/doc")
+		f.PutObject(c.name+"/doc", "new")
 	}
-	f.restartFirstGateway()
+	f.RestartFirstGateway()
 	for path := range expected {
-		f.waitForOutput(f.hosts[0], "cat "+path, "new")
+		f.WaitForOutput(f.Hosts[0], "cat "+path, "new")
 	}
-	f.requirePermissions(expected)
+	f.RequirePermissions(expected)
 }
 
 func TestPutAfterTheDeleteOfALockedFileInheritsItsMode(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("mkdir -m 700 inbox; echo -n old > inbox/doc; chmod 666 inbox/doc")
-	f.runTool("sync", f.directory)
-	holder := f.startProcess(0).openFile("inbox/doc", os.O_RDWR)
-	require.NoError(t, holder.Lock(exclusiveFlock))
-	f.deleteObject("inbox/doc")
-	f.waitForAbsence(0, "inbox/doc")
-	f.importObject("inbox/doc", "new")
-	f.requirePermissions(map[string]string{"inbox/doc": "0:0 600"})
-	contender := f.hosts[0].openFile("inbox/doc", os.O_RDWR)
-	require.ErrorIs(t, contender.Lock(nonBlockingFlock), syscall.EAGAIN)
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 700 inbox; echo -n old > inbox/doc; chmod 666 inbox/doc")
+	f.RunTool("sync", f.Directory)
+	holder := f.StartProcess(0).OpenFile("inbox/doc", os.O_RDWR)
+	require.NoError(t, holder.Lock(e2e.ExclusiveFlock))
+	f.DeleteObject("inbox/doc")
+	f.WaitForAbsence(0, "inbox/doc")
+	f.ImportObject("inbox/doc", "new")
+	f.RequirePermissions(map[string]string{"inbox/doc": "0:0 600"})
+	contender := f.Hosts[0].OpenFile("inbox/doc", os.O_RDWR)
+	require.ErrorIs(t, contender.Lock(e2e.NonBlockingFlock), syscall.EAGAIN)
 	require.NoError(t, holder.WriteRange(0, []byte("own")))
-	require.NoError(t, holder.Unlock(exclusiveFlock))
-	require.NoError(t, contender.Lock(nonBlockingFlock))
-	require.Equal(t, "newown", f.hosts[0].runScript("cat inbox/doc inbox/doc.conflict-*"))
+	require.NoError(t, holder.Unlock(e2e.ExclusiveFlock))
+	require.NoError(t, contender.Lock(e2e.NonBlockingFlock))
+	require.Equal(t, "newown", f.Hosts[0].RunScript("cat inbox/doc inbox/doc.conflict-*"))
 }

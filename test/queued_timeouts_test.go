@@ -7,6 +7,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // The kernel runs the creates one after another. With a whole timeout of 2 s for each, they would need over 120 s.
@@ -17,28 +18,28 @@ func TestTimeoutsOfCallsInOneDirectoryDoNotAddUpUnderAValidLease(t *testing.T) {
 }
 
 func requireQueuedCallsFail(t *testing.T, gatewayArgs []string) {
-	f, setPartitioned := startClusterWithShortTimeout(t, gatewayArgs)
-	program := f.startSuspendedPython(`
+	f, setPartitioned := e2e.StartClusterWithShortTimeout(t, gatewayArgs)
+	program := f.StartSuspendedPython(`
 suspend_program()
 run_threads(*[lambda index=index: require_equal(get_errno(os.open, str(index), os.O_CREAT), errno.EIO) for index in range(60)])`)
-	f.waitUntil(func() error { return f.hosts[0].WriteFile("before", nil) })
+	f.WaitUntil(func() error { return f.Hosts[0].WriteFile("before", nil) })
 	setPartitioned(true)
-	require.NoError(t, program.finishScript())
+	require.NoError(t, program.FinishScript())
 	setPartitioned(false)
-	f.waitUntil(func() error { return f.hosts[0].WriteFile("after", nil) })
+	f.WaitUntil(func() error { return f.Hosts[0].WriteFile("after", nil) })
 }
 
 func TestKnownBugTimeoutsInOneDirectoryAddUpWithoutTheBucket(t *testing.T) {
-	f, _ := startClusterWithShortTimeout(t, longLease)
-	program := f.startSuspendedPython(`
+	f, _ := e2e.StartClusterWithShortTimeout(t, e2e.LongLease)
+	program := f.StartSuspendedPython(`
 suspend_program()
 start_time = time.monotonic()
 run_threads(*[lambda index=index: get_errno(os.mkdir, str(index)) for index in range(8)])
 assert time.monotonic() - start_time < 12, "the timeouts add up"`)
-	f.applyToGateways(control.Rule{Action: control.Disconnect})
-	f.waitForClusterProblem("has no contact")
-	violation := program.finishScript()
-	if f.setStoreFaults(control.Faults{}); violation != nil {
+	f.ApplyToGateways(control.Rule{Action: control.Disconnect})
+	f.WaitForClusterProblem("has no contact")
+	violation := program.FinishScript()
+	if f.SetStoreFaults(control.Faults{}); violation != nil {
 		require.ErrorContains(t, violation, "the timeouts add up")
 	}
 	devclustertest.LogViolation(t, "outages/12", violation)

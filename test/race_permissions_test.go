@@ -4,10 +4,11 @@ import (
 	"testing"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestPutThatBeatsAnotherFileKeepsThePermissionsOfTheFileThatItReplaced(t *testing.T) {
-	skipUnlessRoot(t)
+	e2e.SkipUnlessRoot(t)
 	for name, script := range map[string]string{
 		"rename":           "create d/tmp; mv d/tmp d/doc",
 		"two-renames":      "create d/tmp; mv d/tmp d/doc; create d/tmp; mv d/tmp d/doc",
@@ -18,17 +19,17 @@ func TestPutThatBeatsAnotherFileKeepsThePermissionsOfTheFileThatItReplaced(t *te
 		"moved-symlink":    "mkdir n; ln -s target n/doc; mv d old; mv n d",
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startMinimalCluster(t)
-			f.hosts[0].runScript("mkdir d; umask 077; printf base > d/doc")
-			f.runTool("sync", f.directory)
-			f.waitForMeasuredFeed()
-			operations := append([]string{"HeadObject", "ListObjectVersions"}, writeOperations...)
-			f.applyToGateways(control.Rule{Action: control.Fail, Operations: operations,
-				KeyPrefix: f.bucket.Prefix + "d/doc"})
-			f.putObject("d/doc", "secret")
-			f.hosts[0].runScript(`create() { (umask 022; printf file > $1; chown 1001 $1); }; ` + script)
-			f.setStoreFaults(control.Faults{})
-			f.waitForOutput(f.hosts[0], "cat d/doc; stat -c ' %u:%a' d/doc", "secret 0:600")
+			f := e2e.StartMinimalCluster(t)
+			f.Hosts[0].RunScript("mkdir d; umask 077; printf base > d/doc")
+			f.RunTool("sync", f.Directory)
+			f.WaitForMeasuredFeed()
+			operations := append([]string{"HeadObject", "ListObjectVersions"}, e2e.WriteOperations...)
+			f.ApplyToGateways(control.Rule{Action: control.Fail, Operations: operations,
+				KeyPrefix: f.Bucket.Prefix + "d/doc"})
+			f.PutObject("d/doc", "secret")
+			f.Hosts[0].RunScript(`create() { (umask 022; printf file > $1; chown 1001 $1); }; ` + script)
+			f.SetStoreFaults(control.Faults{})
+			f.WaitForOutput(f.Hosts[0], "cat d/doc; stat -c ' %u:%a' d/doc", "secret 0:600")
 		})
 	}
 }

@@ -2,8 +2,6 @@ package test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -11,6 +9,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
 )
 
@@ -18,178 +17,154 @@ import (
 const slowPutSize = 20 << 20
 
 // putSlowly runs duringPut between the start and the end of a PUT.
-func (f *fixture) putSlowly(key, body string, duringPut func()) {
-	f.t.Helper()
-	_, err := f.bucket.PutSlowly(f.t.Context(), key, []byte(body), duringPut)
-	require.NoError(f.t, err)
-}
-
-// copyInPlace is sendCopyInPlace, and waits for the import.
-func (f *fixture) copyInPlace(key string) {
-	f.t.Helper()
-	f.sendCopyInPlace(key)
-	f.runTool("sync", f.directory+"/"+key)
-}
-
-// sendCopyInPlace replaces the user metadata of key, as a scanner does.
-func (f *fixture) sendCopyInPlace(key string) {
-	f.t.Helper()
-	require.NoError(f.t, f.bucket.CopyInPlace(f.t.Context(), key))
+func putSlowly(f *e2e.Fixture, key, body string, duringPut func()) {
+	f.T.Helper()
+	_, err := f.Bucket.PutSlowly(f.T.Context(), key, []byte(body), duringPut)
+	require.NoError(f.T, err)
 }
 
 func TestPutThatSpansDelayedExportKeepsTheSave(t *testing.T) {
-	f := startMinimalCluster(t, "--race-window=10s", "--export-delay=12s")
-	f.hosts[0].writeFile("doc", "file")
-	f.putSlowly("doc", "object", func() { f.waitForObject("doc", "file") })
-	f.waitForTree(tree{"doc": "object", retainedPrefix + "doc": "file"})
+	f := e2e.StartMinimalCluster(t, "--race-window=10s", "--export-delay=12s")
+	f.Hosts[0].MustWriteFile("doc", "file")
+	putSlowly(f, "doc", "object", func() { f.WaitForObject("doc", "file") })
+	f.WaitForTree(e2e.Tree{"doc": "object", e2e.RetainedPrefix + "doc": "file"})
 }
 
 func TestPutThatSpansDirectoryMoveKeepsTheMovedFile(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].runScript("mkdir staging; printf file > staging/doc")
-	f.runTool("sync", f.directory)
-	object := generateContent(1, slowPutSize)
-	f.putSlowly("final/doc", object, func() {
-		require.NoError(t, f.hosts[0].Rename("staging", "final"))
-		f.waitForObject("final/doc", "file")
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].RunScript("mkdir staging; printf file > staging/doc")
+	f.RunTool("sync", f.Directory)
+	object := e2e.GenerateContent(1, slowPutSize)
+	putSlowly(f, "final/doc", object, func() {
+		require.NoError(t, f.Hosts[0].Rename("staging", "final"))
+		f.WaitForObject("final/doc", "file")
 	})
-	f.waitForTree(tree{"final/doc": object, retainedPrefix + "final/doc": "file"})
+	f.WaitForTree(e2e.Tree{"final/doc": object, e2e.RetainedPrefix + "final/doc": "file"})
 }
 
 func TestPutThatSpansInPlaceCopyKeepsTheSave(t *testing.T) {
-	f := useSharedCluster(t)
-	object := generateContent(1, slowPutSize)
-	f.putSlowly("doc", object, func() {
-		f.hosts[0].writeFile("doc", "file")
-		f.runTool("sync", f.directory)
-		f.copyInPlace("doc")
+	f := e2e.UseSharedCluster(t)
+	object := e2e.GenerateContent(1, slowPutSize)
+	putSlowly(f, "doc", object, func() {
+		f.Hosts[0].MustWriteFile("doc", "file")
+		f.RunTool("sync", f.Directory)
+		f.CopyInPlace("doc")
 	})
-	f.waitForTree(tree{"doc": object, retainedPrefix + "doc": "file"})
+	f.WaitForTree(e2e.Tree{"doc": object, e2e.RetainedPrefix + "doc": "file"})
 }
 
 func TestCopyOfMultipartExportWithinItsRaceWindowLeavesNoCopy(t *testing.T) {
-	f := useSharedCluster(t)
-	saved := generateContent(1, 9<<20)
+	f := e2e.UseSharedCluster(t)
+	saved := e2e.GenerateContent(1, 9<<20)
 	edited := saved[:5<<20] + "edit" + saved[5<<20+4:]
-	f.hosts[0].writeFile("copied", saved)
-	f.hosts[0].writeFile("edited", saved)
-	f.runTool("sync", f.directory)
-	f.sendCopyInPlace("copied")
-	f.putObject("edited", edited)
-	f.runTool("sync", f.directory)
-	f.waitForTree(tree{"copied": saved, "edited": edited})
-	f.requireRetainedCopies(retainedCopies{"edited": {saved}})
+	f.Hosts[0].MustWriteFile("copied", saved)
+	f.Hosts[0].MustWriteFile("edited", saved)
+	f.RunTool("sync", f.Directory)
+	f.SendCopyInPlace("copied")
+	f.PutObject("edited", edited)
+	f.RunTool("sync", f.Directory)
+	f.WaitForTree(e2e.Tree{"copied": saved, "edited": edited})
+	f.RequireRetainedCopies(e2e.RetainedCopies{"edited": {saved}})
 }
 
 func TestUploadThatBeginsDuringMultipartExportKeepsTheSave(t *testing.T) {
-	f := startMinimalCluster(t)
-	saved := generateContent(1, 20<<20)
-	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"CompleteMultipartUpload"}, KeyPrefix: f.bucket.Prefix})
-	f.hosts[0].writeFile("overlapping", saved)
-	f.waitForHeldRequests(true)
-	_, err := f.bucket.PutMultipart(t.Context(), "overlapping", []byte("object"), func() {
-		f.setStoreFaults(control.Faults{})
-		f.hosts[0].writeFile("sequential", "file")
-		f.hosts[0].writeFile("large", saved)
-		f.runTool("drain")
+	f := e2e.StartMinimalCluster(t)
+	saved := e2e.GenerateContent(1, 20<<20)
+	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"CompleteMultipartUpload"}, KeyPrefix: f.Bucket.Prefix})
+	f.Hosts[0].MustWriteFile("overlapping", saved)
+	f.WaitForHeldRequests(true)
+	_, err := f.Bucket.PutMultipart(t.Context(), "overlapping", []byte("object"), func() {
+		f.SetStoreFaults(control.Faults{})
+		f.Hosts[0].MustWriteFile("sequential", "file")
+		f.Hosts[0].MustWriteFile("large", saved)
+		f.RunTool("drain")
 	})
 	require.NoError(t, err)
 	for _, key := range []string{"sequential", "large"} {
-		_, err = f.bucket.PutMultipart(t.Context(), key, []byte("object"), func() {})
+		_, err = f.Bucket.PutMultipart(t.Context(), key, []byte("object"), func() {})
 		require.NoError(t, err)
 	}
-	f.waitForTree(tree{"overlapping": "object", "sequential": "object", "large": "object"})
+	f.WaitForTree(e2e.Tree{"overlapping": "object", "sequential": "object", "large": "object"})
 	// The rank of an upload proves only that it began after the start of a multipart export.
-	f.requireRetainedCopies(retainedCopies{"overlapping": {saved}, "large": {saved}})
-}
-
-// startClusterWithSettableClocks returns the directory for testbuild.SetClockOffset.
-func startClusterWithSettableClocks(t *testing.T, config devcluster.Config) (f *fixture, clockDirectory string) {
-	clockDirectory, config.Binary = t.TempDir(), os.Getenv("DUPLEXFS_TEST_BINARY")
-	if config.Binary == "" {
-		config.Binary = filepath.Join(t.TempDir(), "duplexfs")
-		require.NoError(t, testbuild.BuildPackage(t.Context(), "duplexfs.dev/duplexfs/cmd/duplexfs", config.Binary))
-	}
-	config.Hosts, config.GatewayArgs, config.Env = 1, append(config.GatewayArgs, longLease...), []string{testbuild.ClockVariable + "=" + clockDirectory}
-	return startPrivateCluster(t, config), clockDirectory
+	f.RequireRetainedCopies(e2e.RetainedCopies{"overlapping": {saved}, "large": {saved}})
 }
 
 func TestStepOfStoreClockDoesNotHideRacingPut(t *testing.T) {
 	const raceWindow = 8 * time.Second
-	f, clockDirectory := startClusterWithSettableClocks(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: []string{fmt.Sprint("--race-window=", raceWindow)}})
-	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.bucket.Prefix}}
-	f.waitForMeasuredFeed()
-	f.putSlowly("doc", "object", func() {
-		f.hosts[0].writeFile("doc", "file")
-		f.waitForObject("doc", "file")
-		f.setStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{Stalled: true}})
-		require.NoError(t, testbuild.SetClockOffset(clockDirectory, f.cluster.Stores[0].PID(), time.Minute))
+	f, clockDirectory := e2e.StartClusterWithSettableClocks(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: []string{fmt.Sprint("--race-window=", raceWindow)}})
+	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.Bucket.Prefix}}
+	f.WaitForMeasuredFeed()
+	putSlowly(f, "doc", "object", func() {
+		f.Hosts[0].MustWriteFile("doc", "file")
+		f.WaitForObject("doc", "file")
+		f.SetStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{Stalled: true}})
+		require.NoError(t, testbuild.SetClockOffset(clockDirectory, f.Cluster.Stores[0].PID(), time.Minute))
 	})
 	time.Sleep(raceWindow) // The import must follow the window on the gateway's clock too.
-	f.setStoreFaults(control.Faults{})
-	f.waitForTree(tree{"doc": "object", retainedPrefix + "doc": "file"})
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForTree(e2e.Tree{"doc": "object", e2e.RetainedPrefix + "doc": "file"})
 }
 
 func TestPutThatTakesLongerThanAnyExportKeepsTheSave(t *testing.T) {
-	f := useSharedCluster(t)
-	f.putSlowly("doc", "object", func() {
-		f.hosts[0].writeFile("doc", "file")
-		f.waitForWriteAge("doc", 11*time.Second)
+	f := e2e.UseSharedCluster(t)
+	putSlowly(f, "doc", "object", func() {
+		f.Hosts[0].MustWriteFile("doc", "file")
+		f.WaitForWriteAge("doc", 11*time.Second)
 	})
-	f.waitForTree(tree{"doc": "object", retainedPrefix + "doc": "file"})
+	f.WaitForTree(e2e.Tree{"doc": "object", e2e.RetainedPrefix + "doc": "file"})
 }
 
 func TestRaceWindowGrowsWithTheSizeOfThePut(t *testing.T) {
-	f := startMinimalCluster(t, "--race-window=1s", "--race-window-per-mib=10s")
-	f.hosts[0].runScript("printf file | tee small > large")
-	f.waitForWriteAge("small", 4*time.Second)
-	object := generateContent(1, 9<<20)
-	f.putObject("small", "object")
-	f.putObject("large", object)
-	require.NoError(t, f.syncAndCompare(tree{"small": "object", "large": object}))
-	f.requireRetainedCopies(retainedCopies{"large": {"file"}})
+	f := e2e.StartMinimalCluster(t, "--race-window=1s", "--race-window-per-mib=10s")
+	f.Hosts[0].RunScript("printf file | tee small > large")
+	f.WaitForWriteAge("small", 4*time.Second)
+	object := e2e.GenerateContent(1, 9<<20)
+	f.PutObject("small", "object")
+	f.PutObject("large", object)
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"small": "object", "large": object}))
+	f.RequireRetainedCopies(e2e.RetainedCopies{"large": {"file"}})
 }
 
 func TestRaceWindowRestartsWithTheGateway(t *testing.T) {
-	f := startMinimalCluster(t, "--race-window=1s", "--race-window-per-mib=100ms")
-	f.hosts[0].writeFile("saved", "file")
-	f.importObject("imported", "object")
-	f.runTool("sync", f.directory)
-	f.restartFirstGateway()
-	f.runTool("sync", f.directory)
+	f := e2e.StartMinimalCluster(t, "--race-window=1s", "--race-window-per-mib=100ms")
+	f.Hosts[0].MustWriteFile("saved", "file")
+	f.ImportObject("imported", "object")
+	f.RunTool("sync", f.Directory)
+	f.RestartFirstGateway()
+	f.RunTool("sync", f.Directory)
 	time.Sleep(10 * time.Second) // The window is 1.9 s, and the store's clock has a resolution of 1 s.
-	object := generateContent(1, 9<<20)
-	f.putObject("saved", object)
-	f.hosts[0].runScript("printf file > imported")
-	require.NoError(t, f.syncAndCompare(tree{"saved": object, "imported": "file"}))
-	f.requireRetainedCopies(retainedCopies{})
+	object := e2e.GenerateContent(1, 9<<20)
+	f.PutObject("saved", object)
+	f.Hosts[0].RunScript("printf file > imported")
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"saved": object, "imported": "file"}))
+	f.RequireRetainedCopies(e2e.RetainedCopies{})
 }
 
 func TestExportSendsNoFurtherRequestForItsKey(t *testing.T) {
-	f := startMinimalCluster(t, "--race-window=1s")
-	f.waitForMeasuredFeed()
-	f.hosts[0].writeFile("doc", "file")
-	f.waitForObject("doc", "file")
-	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"HeadObject"},
-		KeyPrefix: f.bucket.Prefix + "doc"})
+	f := e2e.StartMinimalCluster(t, "--race-window=1s")
+	f.WaitForMeasuredFeed()
+	f.Hosts[0].MustWriteFile("doc", "file")
+	f.WaitForObject("doc", "file")
+	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"HeadObject"},
+		KeyPrefix: f.Bucket.Prefix + "doc"})
 	time.Sleep(4 * time.Second)
-	require.Zero(t, f.getStoreStatistics().HeldRequests)
+	require.Zero(t, f.GetStoreStatistics().HeldRequests)
 }
 
 func TestDrainExportsTheCopiesOfRacesWithLateEvents(t *testing.T) {
-	f := startMinimalCluster(t, "--race-window=5s")
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{MinDelay: 10 * time.Second, MaxDelay: 10 * time.Second}})
-	_, err := f.bucket.PutMultipart(t.Context(), "uploaded", []byte("object"), func() {
-		f.hosts[0].writeFile("uploaded", "file")
-		f.waitForObject("uploaded", "file")
+	f := e2e.StartMinimalCluster(t, "--race-window=5s")
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{MinDelay: 10 * time.Second, MaxDelay: 10 * time.Second}})
+	_, err := f.Bucket.PutMultipart(t.Context(), "uploaded", []byte("object"), func() {
+		f.Hosts[0].MustWriteFile("uploaded", "file")
+		f.WaitForObject("uploaded", "file")
 	})
 	require.NoError(t, err)
-	object := generateContent(1, slowPutSize)
-	f.putSlowly("put", object, func() {
-		f.hosts[0].writeFile("put", "file")
-		f.waitForObject("put", "file")
+	object := e2e.GenerateContent(1, slowPutSize)
+	putSlowly(f, "put", object, func() {
+		f.Hosts[0].MustWriteFile("put", "file")
+		f.WaitForObject("put", "file")
 	})
-	f.runTool("drain")
-	require.NoError(t, f.compareBucket(tree{"uploaded": "file", "uploaded.conflict": "object", "put": object,
-		retainedPrefix + "put": "file"}))
+	f.RunTool("drain")
+	require.NoError(t, f.CompareBucket(e2e.Tree{"uploaded": "file", "uploaded.conflict": "object", "put": object,
+		e2e.RetainedPrefix + "put": "file"}))
 }

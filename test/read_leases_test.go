@@ -11,16 +11,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/check"
 )
 
 func TestStatAfterListingSeesEverySaveThatHasReturned(t *testing.T) {
-	f := useSharedCluster(t)
-	writer, reader := f.hosts[0], f.hosts[1]
+	f := e2e.UseSharedCluster(t)
+	writer, reader := f.Hosts[0], f.Hosts[1]
 	for round := range 40 { // a directory gets no lease for a while after one has delayed a save
 		directory, path := fmt.Sprint(round), fmt.Sprint(round, "/file")
 		require.NoError(t, writer.Mkdir(directory))
-		writer.writeFile(path, "x")
+		writer.MustWriteFile(path, "x")
 		_, err := reader.ReadDirectory(directory)
 		require.NoError(t, err)
 		var isSaved atomic.Bool
@@ -42,25 +43,25 @@ func TestStatAfterListingSeesEverySaveThatHasReturned(t *testing.T) {
 
 func TestSingleLookupInUnusedDirectoryHealsALostEvent(t *testing.T) {
 	const directoryCount = 200
-	f := startMinimalCluster(t, "--scan-rate=1")
+	f := e2e.StartMinimalCluster(t, "--scan-rate=1")
 	putObjects := func(size int) {
 		for index := range directoryCount {
-			f.putObject(fmt.Sprint(index, "/file"), strings.Repeat("x", size))
+			f.PutObject(fmt.Sprint(index, "/file"), strings.Repeat("x", size))
 		}
 	}
 	sumSizes := func() (sum int64) {
 		for index := range directoryCount {
-			stat, err := f.hosts[0].Stat(fmt.Sprint(index, "/file"))
+			stat, err := f.Hosts[0].Stat(fmt.Sprint(index, "/file"))
 			require.NoError(t, err)
 			sum += stat.Size
 		}
 		return sum
 	}
 	putObjects(1)
-	f.waitForQueuedEvents(0)
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	f.WaitForQueuedEvents(0)
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
 	putObjects(2)
-	f.setStoreFaults(control.Faults{})
+	f.SetStoreFaults(control.Faults{})
 	sumSizes()
 	time.Sleep(check.ConvergenceLimit) // a poll would itself schedule the checks
 	require.EqualValues(t, 2*directoryCount, sumSizes())

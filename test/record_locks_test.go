@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -18,16 +19,16 @@ func TestRecordSaveMergesAfterManyWritesOfOtherLockHolders(t *testing.T) {
 	for name, test := range map[string]struct {
 		isLocked bool
 		offset   int64
-		expected tree
+		expected e2e.Tree
 	}{
-		"disjoint":    {true, 2, tree{"claims": "A." + others}},
-		"overlapping": {true, 0, tree{"claims": "B." + others, "claims.conflict": "A" + base[1:]}},
-		"unlocked":    {false, 2, tree{"claims": ".." + others, "claims.conflict": "A" + base[1:]}},
+		"disjoint":    {true, 2, e2e.Tree{"claims": "A." + others}},
+		"overlapping": {true, 0, e2e.Tree{"claims": "B." + others, "claims.conflict": "A" + base[1:]}},
+		"unlocked":    {false, 2, e2e.Tree{"claims": ".." + others, "claims.conflict": "A" + base[1:]}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.hosts[0].writeFile("claims", base)
-			slow, fast := f.hosts[0].openFile("claims", os.O_RDWR), f.hosts[1].openFile("claims", os.O_RDWR)
+			f := e2e.UseSharedCluster(t)
+			f.Hosts[0].MustWriteFile("claims", base)
+			slow, fast := f.Hosts[0].OpenFile("claims", os.O_RDWR), f.Hosts[1].OpenFile("claims", os.O_RDWR)
 			require.NoError(t, slow.Lock(fileagent.Lock{Kind: fileagent.POSIX, Length: 2}))
 			if test.isLocked {
 				require.NoError(t, fast.Lock(fileagent.Lock{Kind: fileagent.POSIX, Offset: 2, Length: 2 * recordCount}))
@@ -36,12 +37,12 @@ func TestRecordSaveMergesAfterManyWritesOfOtherLockHolders(t *testing.T) {
 				require.NoError(t, fast.WriteRange(offset, []byte("B")))
 			}
 			require.NoError(t, errors.Join(fast.Close(), slow.WriteRange(0, []byte("A"))))
-			if test.expected.hasConflictCopy() {
+			if test.expected.HasConflictCopy() {
 				require.ErrorIs(t, slow.Close(), syscall.EIO)
 			} else {
 				require.NoError(t, slow.Close())
 			}
-			f.waitForTree(test.expected)
+			f.WaitForTree(test.expected)
 		})
 	}
 }

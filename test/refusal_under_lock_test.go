@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // The mount refuses the first attempt of the stat with ESTALE, and the kernel repeats it. That is not a timeout.
 func TestStatOfARenamedDirectoryKeepsLockedHandles(t *testing.T) {
-	output := useSharedCluster(t).runPython(`
+	output := e2e.UseSharedCluster(t).RunPython(`
 write_file(local + "locked", b"old")
 locked = os.open(local + "locked", os.O_RDWR)
 fcntl.flock(locked, fcntl.LOCK_EX)

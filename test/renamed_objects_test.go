@@ -8,117 +8,118 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // One sync finds both changes, so one command imports them.
 func TestTemporaryFileWhoseCopyIsImportedWithThePutLosesToIt(t *testing.T) {
-	f := startMinimalCluster(t)
-	expected := tree{}
+	f := e2e.StartMinimalCluster(t)
+	expected := e2e.Tree{}
 	for index := range 4 {
 		name := "doc" + strconv.Itoa(index)
-		f.hosts[0].writeFile(name+".tmp", "file")
+		f.Hosts[0].MustWriteFile(name+".tmp", "file")
 		expected[name], expected[name+".conflict"] = "object", "file"
 	}
-	f.runTool("sync", f.directory)
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	f.RunTool("sync", f.Directory)
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
 	for index := range 4 {
-		f.sendCopyInPlace("doc" + strconv.Itoa(index) + ".tmp")
-		f.putObject("doc"+strconv.Itoa(index), "object")
+		f.SendCopyInPlace("doc" + strconv.Itoa(index) + ".tmp")
+		f.PutObject("doc"+strconv.Itoa(index), "object")
 	}
-	f.runTool("sync", f.directory)
-	f.setStoreFaults(control.Faults{})
-	f.hosts[0].runScript("for name in doc?; do mv $name.tmp $name; done")
-	f.waitForTree(expected)
+	f.RunTool("sync", f.Directory)
+	f.SetStoreFaults(control.Faults{})
+	f.Hosts[0].RunScript("for name in doc?; do mv $name.tmp $name; done")
+	f.WaitForTree(expected)
 }
 
 func TestTemporaryFileThatWasCopiedInPlaceLosesToPut(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].writeFile("doc.tmp", "file")
-	f.runTool("sync", f.directory)
-	f.importObject("doc", "object")
-	f.copyInPlace("doc.tmp")
-	require.NoError(t, f.hosts[0].Rename("doc.tmp", "doc"))
-	f.waitForTree(tree{"doc": "object", "doc.conflict": "file"})
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].MustWriteFile("doc.tmp", "file")
+	f.RunTool("sync", f.Directory)
+	f.ImportObject("doc", "object")
+	f.CopyInPlace("doc.tmp")
+	require.NoError(t, f.Hosts[0].Rename("doc.tmp", "doc"))
+	f.WaitForTree(e2e.Tree{"doc": "object", "doc.conflict": "file"})
 }
 
 func TestChangesOfFileThatWasCopiedInPlaceLeaveNoConflictCopy(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].writeFile("doc", "file")
-	f.runTool("sync", f.directory)
-	f.copyInPlace("doc")
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].MustWriteFile("doc", "file")
+	f.RunTool("sync", f.Directory)
+	f.CopyInPlace("doc")
 	for _, script := range []string{"chmod 600 doc", "mv doc away", "mv away doc", "printf +edit >> doc", "mv doc away", "mv away doc"} {
-		f.hosts[0].runScript(script)
-		f.runTool("sync", f.directory)
+		f.Hosts[0].RunScript(script)
+		f.RunTool("sync", f.Directory)
 	}
-	f.waitForTree(tree{"doc": "file+edit"})
+	f.WaitForTree(e2e.Tree{"doc": "file+edit"})
 }
 
 func TestPutDuringRenameOfImportedFileIsKept(t *testing.T) {
-	f := startMinimalCluster(t)
-	f.importObject("incoming", "moved")
+	f := e2e.StartMinimalCluster(t)
+	f.ImportObject("incoming", "moved")
 	renamed := make(chan error, 1)
-	f.cluster.Hosts[0].Pause()
-	go func() { renamed <- f.hosts[0].Rename("incoming", "doc") }()
-	f.putObject("doc", "object")
-	f.runTool("sync", f.directory)
-	f.cluster.Hosts[0].Resume()
+	f.Cluster.Hosts[0].Pause()
+	go func() { renamed <- f.Hosts[0].Rename("incoming", "doc") }()
+	f.PutObject("doc", "object")
+	f.RunTool("sync", f.Directory)
+	f.Cluster.Hosts[0].Resume()
 	require.NoError(t, <-renamed)
-	f.waitForTree(tree{"doc": "moved", retainedPrefix + "doc": "object"})
+	f.WaitForTree(e2e.Tree{"doc": "moved", e2e.RetainedPrefix + "doc": "object"})
 }
 
 func TestRenameOfImportedFileReplacesEarlierPut(t *testing.T) {
-	f := useSharedCluster(t)
+	f := e2e.UseSharedCluster(t)
 	for _, name := range []string{"older", "source1", "source2", "source3", "read", "seen"} {
-		f.importObject(name, name)
+		f.ImportObject(name, name)
 	}
-	require.NoError(t, f.hosts[1].Rename("source1", "older"))
-	f.hosts[2].requireContent("read", "read")
-	require.NoError(t, f.hosts[2].Rename("source2", "read"))
+	require.NoError(t, f.Hosts[1].Rename("source1", "older"))
+	f.Hosts[2].RequireContent("read", "read")
+	require.NoError(t, f.Hosts[2].Rename("source2", "read"))
 	time.Sleep(1500 * time.Millisecond) // A lookup of the last second can belong to the rename call.
-	require.NoError(t, f.hosts[0].Rename("source3", "seen"))
-	f.waitForTree(tree{"older": "source1", "read": "source2", "seen": "source3"})
+	require.NoError(t, f.Hosts[0].Rename("source3", "seen"))
+	f.WaitForTree(e2e.Tree{"older": "source1", "read": "source2", "seen": "source3"})
 }
 
 func TestUploadThatCompletesBeforeRenameInUnlistedDirectoryIsKept(t *testing.T) {
-	f := startClusterWithUnlistedDirectory(t)
-	root := (&fixture{t: t}).startProcessOnMount(f.cluster.Info.Mounts[0].Path)
-	_, err := f.bucket.PutMultipart(t.Context(), "doc", []byte("object"), func() {
+	f := e2e.StartClusterWithUnlistedDirectory(t)
+	root := (&e2e.Fixture{T: t}).StartProcessOnMount(f.Cluster.Info.Mounts[0].Path)
+	_, err := f.Bucket.PutMultipart(t.Context(), "doc", []byte("object"), func() {
 		time.Sleep(5 * time.Second) // The store dates the object by the start of its upload.
-		root.writeFile("doc.tmp", "file")
+		root.MustWriteFile("doc.tmp", "file")
 	})
 	require.NoError(t, err)
-	require.NoError(t, root.Rename("doc.tmp", f.directory+"/doc"))
-	require.Equal(t, "object file", root.runScript("cd '"+f.directory+"'; echo $(cat doc) $(cat doc.conflict-*)"))
+	require.NoError(t, root.Rename("doc.tmp", f.Directory+"/doc"))
+	require.Equal(t, "object file", root.RunScript("cd '"+f.Directory+"'; echo $(cat doc) $(cat doc.conflict-*)"))
 }
 
 func TestLinkThatIsMadeAgainDuringItsExportGetsTheNewContent(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].writeFile("report", "first")
-	f.runTool("sync", f.directory)
-	release := f.holdExports("latest")
-	f.hosts[0].runScript("ln report latest")
-	f.waitForHeldRequests(true)
-	f.hosts[0].runScript("rm latest; printf second > report; ln report latest")
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].MustWriteFile("report", "first")
+	f.RunTool("sync", f.Directory)
+	release := f.HoldExports("latest")
+	f.Hosts[0].RunScript("ln report latest")
+	f.WaitForHeldRequests(true)
+	f.Hosts[0].RunScript("rm latest; printf second > report; ln report latest")
 	release()
-	f.waitForTree(tree{"report": "second", "latest": "second"})
+	f.WaitForTree(e2e.Tree{"report": "second", "latest": "second"})
 }
 
 func TestExportThatEndsAfterDirectoryRenameLeavesNewerPut(t *testing.T) {
-	f := startMinimalCluster(t)
-	f.hosts[0].runScript("mkdir staging")
-	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"PutObject"}, KeyPrefix: f.bucket.Prefix + "staging/doc"})
-	f.hosts[0].writeFile("staging/doc", "file")
-	f.waitForHeldRequests(true)
-	require.NoError(t, f.hosts[0].Rename("staging", "final"))
-	f.waitForObject("final/doc", "file")
-	object := generateContent(1, slowPutSize)
-	f.putObjectWithMetadata("final/doc", object)
-	versionID := f.headObject("final/doc").VersionId
-	f.waitForOutput(f.hosts[0], "stat -c %s final/doc", strconv.Itoa(slowPutSize))
-	f.setStoreFaults(control.Faults{})
-	f.waitForHeldRequests(false)
-	f.runTool("drain")
-	require.Equal(t, versionID, f.headObject("final/doc").VersionId)
-	f.requireMetadata("final/doc")
-	f.waitForTree(tree{"final/doc": object, retainedPrefix + "final/doc": "file"})
+	f := e2e.StartMinimalCluster(t)
+	f.Hosts[0].RunScript("mkdir staging")
+	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"PutObject"}, KeyPrefix: f.Bucket.Prefix + "staging/doc"})
+	f.Hosts[0].MustWriteFile("staging/doc", "file")
+	f.WaitForHeldRequests(true)
+	require.NoError(t, f.Hosts[0].Rename("staging", "final"))
+	f.WaitForObject("final/doc", "file")
+	object := e2e.GenerateContent(1, slowPutSize)
+	putObjectWithMetadata(f, "final/doc", object)
+	versionID := f.HeadObject("final/doc").VersionId
+	f.WaitForOutput(f.Hosts[0], "stat -c %s final/doc", strconv.Itoa(slowPutSize))
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForHeldRequests(false)
+	f.RunTool("drain")
+	require.Equal(t, versionID, f.HeadObject("final/doc").VersionId)
+	requireMetadata(f, "final/doc")
+	f.WaitForTree(e2e.Tree{"final/doc": object, e2e.RetainedPrefix + "final/doc": "file"})
 }

@@ -6,41 +6,43 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestPutThatTwoStaleReadersReplaceHasOneConflictCopy(t *testing.T) {
 	for name, removesCopy := range map[string]bool{"copy stays": false, "copy is removed": true} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.importObject("other", "other")
-			f.importObject("doc", "old")
-			first, second := f.startProcess(0), f.startProcess(1)
-			first.requireContent("doc", "old")
-			second.requireContent("doc", "old")
-			f.importObject("doc", "object")
-			f.hosts[0].runScript("rm doc")
-			first.writeFile("doc", "first")
-			f.waitForTree(tree{"other": "other", "doc": "first", "doc.conflict": "object"})
-			f.deleteObject("doc")
+			f := e2e.UseSharedCluster(t)
+			f.ImportObject("other", "other")
+			f.ImportObject("doc", "old")
+			first, second := f.StartProcess(0), f.StartProcess(1)
+			first.RequireContent("doc", "old")
+			second.RequireContent("doc", "old")
+			f.ImportObject("doc", "object")
+			f.Hosts[0].RunScript("rm doc")
+			first.MustWriteFile("doc", "first")
+			f.WaitForTree(e2e.Tree{"other": "other", "doc": "first", "doc.conflict": "object"})
+			f.DeleteObject("doc")
 			if removesCopy {
-				f.hosts[0].runScript("rm doc.conflict-*")
+				f.Hosts[0].RunScript("rm doc.conflict-*")
 			}
-			f.runTool("sync", f.directory)
-			second.writeFile("doc", "second")
-			require.NoError(t, f.syncAndCompare(tree{"other": "other", "doc": "second", "doc.conflict": "object"}))
+			f.RunTool("sync", f.Directory)
+			second.MustWriteFile("doc", "second")
+			require.NoError(t, f.SyncAndCompare(e2e.Tree{"other": "other", "doc": "second", "doc.conflict": "object"}))
 		})
 	}
 }
 
 func TestReadThroughAHardLinkCountsForThePutOfItsFile(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("doc", "object")
-	f.hosts[1].runScript("ln doc link")
-	editor := f.startProcess(0)
-	file := editor.openFile("link", os.O_RDWR)
-	require.NoError(t, file.Lock(exclusiveFlock))
-	requireHandleContent(t, file, "object")
-	f.hosts[1].runScript("rm link")
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("doc", "object")
+	f.Hosts[1].RunScript("ln doc link")
+	editor := f.StartProcess(0)
+	file := editor.OpenFile("link", os.O_RDWR)
+	require.NoError(t, file.Lock(e2e.ExclusiveFlock))
+	e2e.RequireHandleContent(t, file, "object")
+	f.Hosts[1].RunScript("rm link")
 	require.NoError(t, errors.Join(file.WriteAll([]byte("edited")), file.Close()))
-	require.NoError(t, f.syncAndCompare(tree{"doc": "edited"}))
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"doc": "edited"}))
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestExtensionDoesNotRepeatATruncationOverALaterWrite(t *testing.T) {
@@ -19,7 +21,7 @@ func TestExtensionDoesNotRepeatATruncationOverALaterWrite(t *testing.T) {
 os.pwrite(writer, b"J", 1); os.ftruncate(truncator, 5)`, "DJD__"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.Equal(t, variant.expected, useSharedCluster(t).runPython(`
+			require.Equal(t, variant.expected, e2e.UseSharedCluster(t).RunPython(`
 write_file(local + "doc", b"OOOOOOOO")
 writer, truncator = os.open(local + "doc", os.O_RDWR), os.open(local + "doc", os.O_WRONLY | os.O_TRUNC)
 `+variant.calls+`

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestPrunedWorkingDirectoryObeysItsNewAncestors(t *testing.T) {
-	skipUnlessRoot(t)
+	e2e.SkipUnlessRoot(t)
 	const createSecret = "; mkdir -p job/stage/input; printf text > job/stage/input/secret"
 	for name, variant := range map[string]struct{ replacement, command, expected string }{
 		"public":    {"mkdir -m 755 job" + createSecret, "cat secret", "text"},
@@ -18,24 +20,24 @@ func TestPrunedWorkingDirectoryObeysItsNewAncestors(t *testing.T) {
 		"read-only": {"mkdir -m 755 job job/stage", "touch intruder", "Permission denied"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.hosts[0].runScript("chmod 777 .")
-			f.importObject("job/stage/input/scan", "body")
-			runLine := f.hosts[0].startShell("job/stage/input")
-			f.pruneDirectory("job", "stage/input/scan")
-			f.hosts[0].runScript("umask 022; " + variant.replacement)
+			f := e2e.UseSharedCluster(t)
+			f.Hosts[0].RunScript("chmod 777 .")
+			f.ImportObject("job/stage/input/scan", "body")
+			runLine := startShell(f.Hosts[0], "job/stage/input")
+			f.PruneDirectory("job", "stage/input/scan")
+			f.Hosts[0].RunScript("umask 022; " + variant.replacement)
 			require.Contains(t, runLine("setpriv --reuid 1002 --regid 1002 --clear-groups "+variant.command), variant.expected)
 		})
 	}
 }
 
 func TestPrunedWorkingDirectoryFollowsAncestorsWithInheritedPermissions(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].runScript("chmod 755 .")
-	f.importObject("job/input/first", "body")
-	runLine := f.hosts[0].startShell("job/input")
-	f.pruneDirectory("job", "input/first")
-	f.hosts[0].runScript("chmod 750 .")
-	f.importObject("job/input/second", "body")
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].RunScript("chmod 755 .")
+	f.ImportObject("job/input/first", "body")
+	runLine := startShell(f.Hosts[0], "job/input")
+	f.PruneDirectory("job", "input/first")
+	f.Hosts[0].RunScript("chmod 750 .")
+	f.ImportObject("job/input/second", "body")
 	require.Equal(t, "body750", runLine("touch third; cat second; stat -c %a .."))
 }

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestRenameDoesNotSaveFileThatHasLostTheSourceName(t *testing.T) {
-	require.NoError(t, useSharedCluster(t).findViolation("old", `
+	require.NoError(t, e2e.UseSharedCluster(t).FindViolation("old", `
 write_file(local + "doc", b"old")
 writer, reader = (os.open(local + "doc", os.O_RDWR) for _ in range(2))
 os.write(writer, b"n")

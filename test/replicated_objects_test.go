@@ -14,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
@@ -23,33 +24,33 @@ func TestReplicaThatArrivesBeforeRenameInUnlistedDirectoryIsKept(t *testing.T) {
 }
 
 func checkRenameOverReplica(t *testing.T, listsDirectory bool) {
-	skipOnExternalStore(t)
-	t.Parallel()
+	e2e.SkipOnExternalStore(t)
+	e2e.RunInParallel(t)
 	layer := simdata.Layer{Count: 1, SizeDivisor: 1}
-	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, BaseLayer: layer, GatewayArgs: append([]string{"--queue-url="}, longLease...)})
+	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, BaseLayer: layer, GatewayArgs: append([]string{"--queue-url="}, e2e.LongLease...)})
 	unlisted := path.Dir(layer.GetKey(0))
-	f := &fixture{t: t, cluster: cluster, directory: unlisted, bucket: s3client.New(&cluster.Info, unlisted+"/")}
-	proxy := f.startStoreProxy()
+	f := &e2e.Fixture{T: t, Cluster: cluster, Directory: unlisted, Bucket: s3client.New(&cluster.Info, unlisted+"/")}
+	proxy := f.StartStoreProxy()
 	sourceTime := time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat)
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method != http.MethodHead || path.Base(request.URL.Path) != "doc" {
-			proxy.store.ServeHTTP(writer, request)
+			proxy.Store.ServeHTTP(writer, request)
 			return
 		}
 		response := httptest.NewRecorder()
-		proxy.store.ServeHTTP(response, request)
+		proxy.Store.ServeHTTP(response, request)
 		maps.Copy(writer.Header(), response.Header())
 		writer.Header().Set("Last-Modified", sourceTime)
 		writer.Header().Set("X-Amz-Replication-Status", "REPLICA")
 		writer.WriteHeader(response.Code)
 	})
-	root := (&fixture{t: t}).startProcessOnMount(cluster.Info.Mounts[0].Path)
-	root.writeFile("doc.tmp", "file")
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
-	f.putObject("doc", "object")
+	root := (&e2e.Fixture{T: t}).StartProcessOnMount(cluster.Info.Mounts[0].Path)
+	root.MustWriteFile("doc.tmp", "file")
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	f.PutObject("doc", "object")
 	if listsDirectory {
-		root.runScript("ls '" + unlisted + "'")
+		root.RunScript("ls '" + unlisted + "'")
 	}
 	require.NoError(t, root.Rename("doc.tmp", unlisted+"/doc"))
-	require.Equal(t, "object file", root.runScript("cd '"+unlisted+"'; echo $(cat doc) $(cat doc.conflict-*)"))
+	require.Equal(t, "object file", root.RunScript("cd '"+unlisted+"'; echo $(cat doc) $(cat doc.conflict-*)"))
 }

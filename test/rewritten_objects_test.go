@@ -6,44 +6,39 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
-)
 
-// syncAndCompare compares both sides with expected once no import or export is pending.
-func (f *fixture) syncAndCompare(expected tree) error {
-	f.t.Helper()
-	f.runTool("sync", f.directory)
-	return f.compareBothSides(expected)
-}
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 // With SSE-KMS, the ETag does not show whether a version of the same size is a copy.
 func TestTemporaryFileThatWasEncryptedInPlaceLosesToPut(t *testing.T) {
-	f := startMinimalCluster(t)
-	f.hosts[0].writeFile("doc.tmp", "file")
-	f.waitForWriteAge("doc.tmp", 0)
-	f.importObject("doc", "object")
-	exportedETag, key := f.headObject("doc.tmp").ETag, f.bucket.GetFullKey("doc.tmp")
-	_, err := f.bucket.SDK.CopyObject(t.Context(), &s3.CopyObjectInput{
-		Bucket: f.bucket.Bucket, Key: key, CopySource: new(*f.bucket.Bucket + "/" + *key), ServerSideEncryption: types.ServerSideEncryptionAwsKms,
+	f := e2e.StartMinimalCluster(t)
+	f.Hosts[0].MustWriteFile("doc.tmp", "file")
+	f.WaitForWriteAge("doc.tmp", 0)
+	f.ImportObject("doc", "object")
+	exportedETag, key := f.HeadObject("doc.tmp").ETag, f.Bucket.GetFullKey("doc.tmp")
+	_, err := f.Bucket.SDK.CopyObject(t.Context(), &s3.CopyObjectInput{
+		Bucket: f.Bucket.Bucket, Key: key, CopySource: new(*f.Bucket.Bucket + "/" + *key), ServerSideEncryption: types.ServerSideEncryptionAwsKms,
 		MetadataDirective: types.MetadataDirectiveReplace,
 	})
 	require.NoError(t, err)
-	require.NotEqual(t, exportedETag, f.headObject("doc.tmp").ETag)
-	f.runTool("sync", f.directory)
-	require.NoError(t, f.hosts[0].Rename("doc.tmp", "doc"))
-	require.NoError(t, f.syncAndCompare(tree{"doc": "object", "doc.conflict": "file"}))
+	require.NotEqual(t, exportedETag, f.HeadObject("doc.tmp").ETag)
+	f.RunTool("sync", f.Directory)
+	require.NoError(t, f.Hosts[0].Rename("doc.tmp", "doc"))
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"doc": "object", "doc.conflict": "file"}))
 }
 
 func TestRenameOfUploadWithUnchangedSizeTakesTheName(t *testing.T) {
-	f := useSharedCluster(t)
-	padding := generateContent(1, 100<<10)
-	f.hosts[0].writeFile("incoming", padding+"template"+padding)
-	f.waitForWriteAge("incoming", 0)
-	f.importObject("doc", "old scan")
-	_, err := f.bucket.PutMultipart(t.Context(), "incoming", []byte(padding+"new scan"+padding), func() {})
+	f := e2e.UseSharedCluster(t)
+	padding := e2e.GenerateContent(1, 100<<10)
+	f.Hosts[0].MustWriteFile("incoming", padding+"template"+padding)
+	f.WaitForWriteAge("incoming", 0)
+	f.ImportObject("doc", "old scan")
+	_, err := f.Bucket.PutMultipart(t.Context(), "incoming", []byte(padding+"new scan"+padding), func() {})
 	require.NoError(t, err)
-	f.runTool("sync", f.directory)
-	f.hosts[0].runScript("mv incoming doc")
-	require.NoError(t, f.syncAndCompare(tree{"doc": padding + "new scan" + padding}))
+	f.RunTool("sync", f.Directory)
+	f.Hosts[0].RunScript("mv incoming doc")
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"doc": padding + "new scan" + padding}))
 }
 
 func TestObjectThatIsMovedAwayAndBackKeepsPutToItsFormerName(t *testing.T) {
@@ -56,13 +51,13 @@ func TestObjectThatIsMovedAwayAndBackKeepsPutToItsFormerName(t *testing.T) {
 		"vacated":       {"mv doc work", "printf +edit >> work; rm doc; mv work doc", "first+edit"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.importObject("doc", "first")
-			f.hosts[0].runScript(test.beforePut)
-			f.putObject("doc", "second")
-			f.runTool("sync", f.directory)
-			f.hosts[0].runScript(test.afterPut)
-			f.waitForTree(tree{"doc": test.expected, retainedPrefix + "doc": "second"})
+			f := e2e.UseSharedCluster(t)
+			f.ImportObject("doc", "first")
+			f.Hosts[0].RunScript(test.beforePut)
+			f.PutObject("doc", "second")
+			f.RunTool("sync", f.Directory)
+			f.Hosts[0].RunScript(test.afterPut)
+			f.WaitForTree(e2e.Tree{"doc": test.expected, e2e.RetainedPrefix + "doc": "second"})
 		})
 	}
 }
@@ -76,61 +71,61 @@ func TestObjectThatMovesWithItsDirectoryKeepsPutToItsFormerName(t *testing.T) {
 		"second rename":        "mv work other; rm -r case; mv other case",
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.importObject("case/sub/doc", "first")
-			require.NoError(t, f.hosts[0].Rename("case", "work"))
-			f.runTool("sync", f.directory)
-			f.importObject("case/sub/doc", "second")
-			f.runTool("sync", f.directory)
-			f.hosts[0].runScript("printf +edit >> work/sub/doc; " + moveBack)
-			f.waitForTree(tree{"case/sub/doc": "first+edit", retainedPrefix + "case/sub/doc": "second"})
+			f := e2e.UseSharedCluster(t)
+			f.ImportObject("case/sub/doc", "first")
+			require.NoError(t, f.Hosts[0].Rename("case", "work"))
+			f.RunTool("sync", f.Directory)
+			f.ImportObject("case/sub/doc", "second")
+			f.RunTool("sync", f.Directory)
+			f.Hosts[0].RunScript("printf +edit >> work/sub/doc; " + moveBack)
+			f.WaitForTree(e2e.Tree{"case/sub/doc": "first+edit", e2e.RetainedPrefix + "case/sub/doc": "second"})
 		})
 	}
 }
 
 func TestSwapOfImportedDirectoriesLeavesNoConflictCopy(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("staging/doc", "first")
-	f.importObject("live/doc", "second")
-	f.runTool("sync", f.directory)
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("staging/doc", "first")
+	f.ImportObject("live/doc", "second")
+	f.RunTool("sync", f.Directory)
 	for range 3 {
-		f.hosts[0].runScript("mv live old; mv staging live; mv old staging")
-		f.runTool("sync", f.directory)
+		f.Hosts[0].RunScript("mv live old; mv staging live; mv old staging")
+		f.RunTool("sync", f.Directory)
 	}
-	f.waitForTree(tree{"live/doc": "first", "staging/doc": "second"})
+	f.WaitForTree(e2e.Tree{"live/doc": "first", "staging/doc": "second"})
 }
 
 func TestSwapBelowARenamedDirectoryLeavesNoConflictCopy(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("draft/next/doc", "next")
-	require.NoError(t, f.hosts[0].Rename("draft", "site"))
-	f.runTool("sync", f.directory)
-	f.importObject("site/current/doc", "current")
-	f.runTool("sync", f.directory)
-	f.hosts[0].runScript("cd site; mv current previous; mv next current")
-	f.runTool("sync", f.directory)
-	f.waitForTree(tree{"site/current/doc": "next", "site/previous/doc": "current"})
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("draft/next/doc", "next")
+	require.NoError(t, f.Hosts[0].Rename("draft", "site"))
+	f.RunTool("sync", f.Directory)
+	f.ImportObject("site/current/doc", "current")
+	f.RunTool("sync", f.Directory)
+	f.Hosts[0].RunScript("cd site; mv current previous; mv next current")
+	f.RunTool("sync", f.Directory)
+	f.WaitForTree(e2e.Tree{"site/current/doc": "next", "site/previous/doc": "current"})
 }
 
 func TestSwapOfObjectsLeavesNoConflictCopy(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("left", "first")
-	f.importObject("right", "second")
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("left", "first")
+	f.ImportObject("right", "second")
 	for range 3 {
-		f.hosts[0].runScript("mv left work; mv right left; printf + >> work; mv work right")
-		f.runTool("sync", f.directory)
+		f.Hosts[0].RunScript("mv left work; mv right left; printf + >> work; mv work right")
+		f.RunTool("sync", f.Directory)
 	}
-	f.waitForTree(tree{"left": "second+", "right": "first++"})
+	f.WaitForTree(e2e.Tree{"left": "second+", "right": "first++"})
 }
 
 func TestRollbackOfADirectoryAddsNoNameToIt(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("current/doc", "first")
-	require.NoError(t, f.hosts[0].Rename("current", "previous"))
-	f.runTool("sync", f.directory)
-	f.importObject("current/doc", "second")
-	f.runTool("sync", f.directory)
-	f.hosts[0].runScript("mv current rejected; mv previous current")
-	require.NoError(t, f.syncAndCompare(tree{"current/doc": "first", "rejected/doc": "second"}))
-	f.requireRetainedCopies(retainedCopies{"current/doc": {"second"}})
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("current/doc", "first")
+	require.NoError(t, f.Hosts[0].Rename("current", "previous"))
+	f.RunTool("sync", f.Directory)
+	f.ImportObject("current/doc", "second")
+	f.RunTool("sync", f.Directory)
+	f.Hosts[0].RunScript("mv current rejected; mv previous current")
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"current/doc": "first", "rejected/doc": "second"}))
+	f.RequireRetainedCopies(e2e.RetainedCopies{"current/doc": {"second"}})
 }

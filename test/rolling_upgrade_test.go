@@ -12,36 +12,37 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/version"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
 )
 
 // replaceGateway restarts gateway with binary, or with the current build if that is "".
-func (f *fixture) replaceGateway(gateway *devcluster.Process, binary string) {
-	f.t.Helper()
+func replaceGateway(f *e2e.Fixture, gateway *devcluster.Process, binary string) {
+	f.T.Helper()
 	gateway.Stop()
 	gateway.Binary = binary
-	require.NoError(f.t, gateway.Restart(f.t.Context()))
-	f.runTool("node", "wait")
+	require.NoError(f.T, gateway.Restart(f.T.Context()))
+	f.RunTool("node", "wait")
 }
 
 // tryTextTool runs an administrative command of the current build.
-func (f *fixture) tryTextTool(arguments ...string) (string, error) {
-	arguments = append(arguments, "--cluster", f.cluster.InfoPath())
-	output, err := exec.CommandContext(f.t.Context(), f.cluster.Config.Binary, arguments...).CombinedOutput()
+func tryTextTool(f *e2e.Fixture, arguments ...string) (string, error) {
+	arguments = append(arguments, "--cluster", f.Cluster.InfoPath())
+	output, err := exec.CommandContext(f.T.Context(), f.Cluster.Config.Binary, arguments...).CombinedOutput()
 	return strings.Join(strings.Fields(string(output)), " "), err
 }
 
-func (f *fixture) requireRefusedFinalization(expected string) {
-	f.t.Helper()
-	output, err := f.tryTextTool("node", "finalize")
-	require.Error(f.t, err, output)
-	require.Contains(f.t, output, expected)
+func requireRefusedFinalization(f *e2e.Fixture, expected string) {
+	f.T.Helper()
+	output, err := tryTextTool(f, "node", "finalize")
+	require.Error(f.T, err, output)
+	require.Contains(f.T, output, expected)
 }
 
-func (f *fixture) waitForStatusText(expected string) {
-	f.t.Helper()
-	f.waitUntil(func() error {
-		output, _ := f.tryTextTool("status")
+func waitForStatusText(f *e2e.Fixture, expected string) {
+	f.T.Helper()
+	f.WaitUntil(func() error {
+		output, _ := tryTextTool(f, "status")
 		if !strings.Contains(output, expected) {
 			return fmt.Errorf("the status lacks %q: %s", expected, output)
 		}
@@ -49,10 +50,10 @@ func (f *fixture) waitForStatusText(expected string) {
 	})
 }
 
-func (f *fixture) hasNextFormat() bool {
-	for _, gateway := range f.cluster.Gateways {
+func hasNextFormat(f *e2e.Fixture) bool {
+	for _, gateway := range f.Cluster.Gateways {
 		content, err := os.ReadFile(gateway.LogPath)
-		require.NoError(f.t, err)
+		require.NoError(f.T, err)
 		if strings.Contains(string(content), testbuild.NextFormatMessage) {
 			return true
 		}
@@ -61,35 +62,35 @@ func (f *fixture) hasNextFormat() bool {
 }
 
 func TestProgramsRunThroughATakeoverAndARollingUpgrade(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Stores: 1})
-	next, gateways := devclustertest.BuildNextVersion(t), f.cluster.Gateways
-	f.runProgramsDuring(func() {
-		f.cluster.Hosts[0].Binary = next
-		f.takeOver()
-		f.replaceGateway(gateways[0], next)
-		f.requireRefusedFinalization(fmt.Sprintf("gateway 2 has cluster version %d, and another has", version.Cluster))
-		f.replaceGateway(gateways[1], next)
-		f.replaceGateway(gateways[2], next)
-		f.waitForStatusText("duplexfs node finalize starts it")
-		f.replaceGateway(gateways[0], "")
-		f.replaceGateway(gateways[0], next)
-		require.False(t, f.hasNextFormat())
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Stores: 1})
+	next, gateways := devclustertest.BuildNextVersion(t), f.Cluster.Gateways
+	f.RunProgramsDuring(func() {
+		f.Cluster.Hosts[0].Binary = next
+		f.TakeOver()
+		replaceGateway(f, gateways[0], next)
+		requireRefusedFinalization(f, fmt.Sprintf("gateway 2 has cluster version %d, and another has", version.Cluster))
+		replaceGateway(f, gateways[1], next)
+		replaceGateway(f, gateways[2], next)
+		waitForStatusText(f, "duplexfs node finalize starts it")
+		replaceGateway(f, gateways[0], "")
+		replaceGateway(f, gateways[0], next)
+		require.False(t, hasNextFormat(f))
 
-		f.runTool("node", "finalize")
-		f.waitForStatusText(fmt.Sprintf("Cluster version: %d Hosts", version.Cluster+1))
-		f.waitForStatusText(fmt.Sprintf("(cluster %d) h1 next (cluster %d) h0", version.Cluster, version.Cluster+1))
-		f.hosts[1].runScript("flock counter true")
-		require.True(t, f.hasNextFormat())
-		f.cluster.Hosts[1].Binary = next
-		require.NoError(t, f.cluster.Hosts[1].TakeOver(t.Context()))
+		f.RunTool("node", "finalize")
+		waitForStatusText(f, fmt.Sprintf("Cluster version: %d Hosts", version.Cluster+1))
+		waitForStatusText(f, fmt.Sprintf("(cluster %d) h1 next (cluster %d) h0", version.Cluster, version.Cluster+1))
+		f.Hosts[1].RunScript("flock counter true")
+		require.True(t, hasNextFormat(f))
+		f.Cluster.Hosts[1].Binary = next
+		require.NoError(t, f.Cluster.Hosts[1].TakeOver(t.Context()))
 	})
 }
 
 func TestKilledUpgradeContinuesAndFinalizedOneRefusesTheOldBuild(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Stores: 1})
-	next, gateways, expected := devclustertest.BuildNextVersion(t), f.cluster.Gateways, tree{}
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Stores: 1})
+	next, gateways, expected := devclustertest.BuildNextVersion(t), f.Cluster.Gateways, e2e.Tree{}
 	saveAndKillGateways := func(name string) {
-		f.hosts[0].runScript(fmt.Sprintf("flock %s sh -c 'printf saved > %[1]s'", name))
+		f.Hosts[0].RunScript(fmt.Sprintf("flock %s sh -c 'printf saved > %[1]s'", name))
 		expected[name] = "saved"
 		for _, gateway := range gateways {
 			gateway.Kill()
@@ -110,15 +111,15 @@ func TestKilledUpgradeContinuesAndFinalizedOneRefusesTheOldBuild(t *testing.T) {
 		restartGateways(binaries...)
 	}
 	gateways[2].Kill()
-	f.requireRefusedFinalization("gateway 3 does not report its version")
+	requireRefusedFinalization(f, "gateway 3 does not report its version")
 	require.NoError(t, gateways[2].Restart(t.Context()))
-	f.runTool("node", "wait")
-	f.runTool("node", "finalize")
+	f.RunTool("node", "wait")
+	f.RunTool("node", "finalize")
 	saveAndKillGateways("after")
 
 	gateways[0].Binary = ""
 	require.ErrorContains(t, gateways[0].Restart(t.Context()), fmt.Sprintf("cluster version %d", version.Cluster+1))
 	restartGateways(next, next, next)
-	f.runTool("node", "finalize") // A repetition has no effect.
-	f.waitForTree(expected)
+	f.RunTool("node", "finalize") // A repetition has no effect.
+	f.WaitForTree(expected)
 }

@@ -16,34 +16,26 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 // leaseIdleTime exceeds the last periodic round of an idle host and the lease that it has renewed.
 const leaseIdleTime = 2*dirlease.RoundInterval + dirlease.Duration
 
-func startDistantGateways(t *testing.T) *fixture {
-	f := startPrivateCluster(t, devcluster.Config{
-		Gateways: 3, Stores: 1, Hosts: 2, RoundTrip: 4 * time.Millisecond, GatewayArgs: longLease,
-	})
-	f.waitForMeasuredFeed()
-	return f
-}
-
 // requestCounts has the gateways' counters of calls by method, and "commands" and "HeadObject".
 type requestCounts map[string]int
 
-func (f *fixture) readRequestCounts() requestCounts {
+func readRequestCounts(f *e2e.Fixture) requestCounts {
 	counts := requestCounts{}
-	for _, requests := range f.getStoreStatistics().Requests {
+	for _, requests := range f.GetStoreStatistics().Requests {
 		counts["HeadObject"] += int(requests["HeadObject"])
 	}
-	for _, gateway := range f.cluster.Gateways {
+	for _, gateway := range f.Cluster.Gateways {
 		response, err := http.Get("http://" + gateway.DebugAddress + "/metrics")
-		require.NoError(f.t, err)
+		require.NoError(f.T, err)
 		metrics, err := io.ReadAll(response.Body)
-		require.NoError(f.t, errors.Join(err, response.Body.Close()))
+		require.NoError(f.T, errors.Join(err, response.Body.Close()))
 		for line := range strings.Lines(string(metrics)) {
 			name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
 			count, _ := strconv.Atoi(value)
@@ -58,10 +50,10 @@ func (f *fixture) readRequestCounts() requestCounts {
 }
 
 // countRequests returns the requests that were served during run.
-func (f *fixture) countRequests(run func() error) requestCounts {
-	before := f.readRequestCounts()
-	require.NoError(f.t, run())
-	counts := f.readRequestCounts()
+func countRequests(f *e2e.Fixture, run func() error) requestCounts {
+	before := readRequestCounts(f)
+	require.NoError(f.T, run())
+	counts := readRequestCounts(f)
 	for name := range counts {
 		if counts[name] -= before[name]; counts[name] == 0 {
 			delete(counts, name)
@@ -84,12 +76,12 @@ func (c requestCounts) countRoundTrips() int {
 	return count
 }
 
-func saveAndKeepOpen(host *process, path string, flags int, isLocked bool) error {
-	file := host.openFile(path, flags)
+func saveAndKeepOpen(host *e2e.Process, path string, flags int, isLocked bool) error {
+	file := host.OpenFile(path, flags)
 	if isLocked {
-		require.NoError(host.t, file.Lock(fileagent.Lock{Kind: fileagent.Flock}))
+		require.NoError(host.T, file.Lock(fileagent.Lock{Kind: fileagent.Flock}))
 		_, err := file.ReadToEnd(0)
-		require.NoError(host.t, err)
+		require.NoError(host.T, err)
 	}
 	return errors.Join(file.WriteAll([]byte("new")), file.Sync())
 }
@@ -97,8 +89,8 @@ func saveAndKeepOpen(host *process, path string, flags int, isLocked bool) error
 // The host has used the directories above each claim, but not the claim. Background work and a page that expires on a
 // busy machine only add requests, so one sample within the target proves it.
 func TestActionsMeetTheirRoundTripTargets(t *testing.T) {
-	f := startDistantGateways(t)
-	maker, host := f.hosts[0], f.hosts[1]
+	f := e2e.StartDistantGateways(t)
+	maker, host := f.Hosts[0], f.Hosts[1]
 	getStat := func(claim string) error {
 		_, err := host.Stat(claim + "/scan")
 		return err
@@ -107,7 +99,7 @@ func TestActionsMeetTheirRoundTripTargets(t *testing.T) {
 	create := func(claim string) error {
 		return saveAndKeepOpen(host, claim+"/new", os.O_WRONLY|os.O_CREATE|os.O_EXCL, false)
 	}
-	f.importObject("north/2027/first/scan", "old")
+	f.ImportObject("north/2027/first/scan", "old")
 	claimCount := 0
 	for _, action := range []struct {
 		name     string
@@ -118,7 +110,7 @@ func TestActionsMeetTheirRoundTripTargets(t *testing.T) {
 		{"stat", 1, 0, getStat},
 		{"stat on an idle host", 1, leaseIdleTime, getStat},
 		{"list", 1, 0, func(claim string) error {
-			_, err := host.tryScript("exec ls -U " + claim)
+			_, err := host.TryScript("exec ls -U " + claim)
 			return err
 		}},
 		{"read", 2, 0, func(claim string) error {
@@ -136,14 +128,14 @@ func TestActionsMeetTheirRoundTripTargets(t *testing.T) {
 			return errors.Join(create(claim), host.Rename(claim+"/new", claim+"/scan"))
 		}},
 	} {
-		f.waitUntil(func() error {
+		f.WaitUntil(func() error {
 			claimCount++
 			claim := fmt.Sprint("north/2027/", claimCount)
-			f.importObject(claim+"/scan", "old")
+			f.ImportObject(claim+"/scan", "old")
 			_, err := maker.ReadDirectory(claim)
 			require.NoError(t, errors.Join(err, getStat("north/2027/first")))
 			time.Sleep(action.idleTime)
-			counts := f.countRequests(func() error { return action.run(claim) })
+			counts := countRequests(f, func() error { return action.run(claim) })
 			t.Log(action.name, counts)
 			if count := counts.countRoundTrips(); count > action.target {
 				return fmt.Errorf("%s took %d round trips, expected %d: %v", action.name, count, action.target, counts)
@@ -154,26 +146,26 @@ func TestActionsMeetTheirRoundTripTargets(t *testing.T) {
 }
 
 func TestEarlyChecksSeeObjectWritesThatPrecedeTheirCalls(t *testing.T) {
-	f := startDistantGateways(t)
-	host := f.hosts[1]
+	f := e2e.StartDistantGateways(t)
+	host := f.Hosts[1]
 	for _, claim := range []string{"first", "unused", "used", "edited"} {
-		f.importObject("claims/"+claim+"/scan", "old")
+		f.ImportObject("claims/"+claim+"/scan", "old")
 	}
-	f.runTool("sync", f.directory)
-	host.requireContent("claims/used/scan", "old")
-	host.requireContent("claims/first/scan", "old")
+	f.RunTool("sync", f.Directory)
+	host.RequireContent("claims/used/scan", "old")
+	host.RequireContent("claims/first/scan", "old")
 	// This rename fails in the kernel after its lookups, and its check must not serve the next one.
-	host.runScript("mkdir claims/used/directory")
+	host.RunScript("mkdir claims/used/directory")
 	require.ErrorIs(t, host.Rename("claims/used/scan", "claims/used/directory"), syscall.EISDIR)
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
-	f.deleteObject("claims/used/scan")
-	f.deleteObject("claims/unused/scan")
-	f.putObject("claims/edited/scan", "new")
-	counts := f.countRequests(func() error {
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	f.DeleteObject("claims/used/scan")
+	f.DeleteObject("claims/unused/scan")
+	f.PutObject("claims/edited/scan", "new")
+	counts := countRequests(f, func() error {
 		for _, claim := range []string{"used", "unused"} {
 			require.ErrorIs(t, host.Rename("claims/"+claim+"/scan", "claims/"+claim+"/renamed"), syscall.ENOENT, claim)
 		}
-		content, err := host.openFile("claims/edited/scan", os.O_RDWR).ReadToEnd(0)
+		content, err := host.OpenFile("claims/edited/scan", os.O_RDWR).ReadToEnd(0)
 		require.Equal(t, "new", string(content))
 		return err
 	})

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // smbDefinitions is an anonymous SMB 2.1 client. Like Windows, it keeps its locks to itself while it may cache.
@@ -64,14 +66,14 @@ class Client:
 
 // startSamba serves directory with the shipped settings. The server has no port of its own: as under inetd, it gets
 // each connection of a loopback listener.
-func (f *fixture) startSamba(directory string) (port int) {
+func startSamba(f *e2e.Fixture, directory string) (port int) {
 	state, err := os.MkdirTemp("", "samba-") // The path of a socket must be short.
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { os.RemoveAll(state) })
+	require.NoError(f.T, err)
+	f.T.Cleanup(func() { os.RemoveAll(state) })
 	settings, err := filepath.Abs("../deploy/samba/share.conf")
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	port = listener.Addr().(*net.TCPAddr).Port
 	lines := []string{"[global]", "map to guest = bad user", "guest account = root", "load printers = no",
 		"disable spoolss = yes", "disable netbios = yes", "interfaces = 127.0.0.1", "bind interfaces only = yes",
@@ -83,10 +85,10 @@ func (f *fixture) startSamba(directory string) (port int) {
 	}
 	lines = append(lines, "ncalrpc dir = "+state+"/rpc",
 		"[claims]", "path = "+directory, "guest ok = yes", "read only = no", "include = "+settings)
-	require.NoError(f.t, os.WriteFile(state+"/smb.conf", []byte(strings.Join(lines, "\n")+"\n"), 0o644))
+	require.NoError(f.T, os.WriteFile(state+"/smb.conf", []byte(strings.Join(lines, "\n")+"\n"), 0o644))
 
 	done := make(chan struct{})
-	f.t.Cleanup(func() {
+	f.T.Cleanup(func() {
 		listener.Close()
 		<-done
 	})
@@ -94,13 +96,13 @@ func (f *fixture) startSamba(directory string) (port int) {
 		defer close(done)
 		for connection, err := listener.AcceptTCP(); err == nil; connection, err = listener.AcceptTCP() {
 			socket, _ := connection.File()
-			server := exec.CommandContext(f.t.Context(), "/usr/sbin/smbd", "-s", state+"/smb.conf", "-l", state)
+			server := exec.CommandContext(f.T.Context(), "/usr/sbin/smbd", "-s", state+"/smb.conf", "-l", state)
 			server.Stdin, server.SysProcAttr = socket, &syscall.SysProcAttr{Setsid: true}
 			err = server.Start()
 			connection.Close()
 			socket.Close()
 			if err != nil {
-				f.t.Errorf("start smbd: %v", err)
+				f.T.Errorf("start smbd: %v", err)
 				return
 			}
 			defer server.Wait() //nolint:errcheck // The end of the test kills it.
@@ -110,10 +112,10 @@ func (f *fixture) startSamba(directory string) (port int) {
 }
 
 func TestSambaClientsOfTwoHostsExcludeEachOther(t *testing.T) {
-	skipUnlessRoot(t)
-	f := useSharedCluster(t)
-	ports := fmt.Sprintf("ports = %d, %d", f.startSamba(f.hosts[0].directory), f.startSamba(f.hosts[1].directory))
-	f.runPython(smbDefinitions + ports + `
+	e2e.SkipUnlessRoot(t)
+	f := e2e.UseSharedCluster(t)
+	ports := fmt.Sprintf("ports = %d, %d", startSamba(f, f.Hosts[0].Directory), startSamba(f, f.Hosts[1].Directory))
+	f.RunPython(smbDefinitions + ports + `
 first, second = map(Client, ports)
 for name, level in ("oplock", BATCH_OPLOCK), ("lease", LEASE):
     write_file(local + name, b"old")

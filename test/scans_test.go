@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // Each change follows the end of the scanner's lease, or meets it, and has a directory of its own, because a directory
 // gets no lease for a while after one has delayed a change.
 func TestScanSeesEveryChangeThatHasReturned(t *testing.T) {
-	f := useSharedCluster(t)
-	f.runPython(`
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
 def describe(path):
     try:
         stat = os.stat(path)
@@ -42,8 +43,8 @@ for index in range(2 * 2 * len(changes)):
 }
 
 func TestTreeWalkSeesChangesOfDirectoriesThatItHasReadAhead(t *testing.T) {
-	f := useSharedCluster(t)
-	f.runPython(`
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
 names = ["%02d" % number for number in range(24)]
 for name in names:
     os.makedirs(remote + "tree/" + name)
@@ -59,59 +60,59 @@ for index, name in enumerate(names):
 
 func TestScanHealsLostEventsWithoutACheckOfEachFile(t *testing.T) {
 	const directoryCount, filesPerDirectory = 40, 20
-	f := startMinimalCluster(t, "--scan-rate=1")
+	f := e2e.StartMinimalCluster(t, "--scan-rate=1")
 	putObjects := func(first, step int, body string) {
 		for index := first; index < directoryCount*filesPerDirectory; index += step {
-			f.putObject(fmt.Sprint(index/filesPerDirectory, "/", index), body)
+			f.PutObject(fmt.Sprint(index/filesPerDirectory, "/", index), body)
 		}
 	}
 	putObjects(0, 1, "x")
-	f.waitForQueuedEvents(0)
-	f.runTool("import", f.directory)
-	f.waitForMeasuredFeed()
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	f.WaitForQueuedEvents(0)
+	f.RunTool("import", f.Directory)
+	f.WaitForMeasuredFeed()
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
 	putObjects(filesPerDirectory/2, filesPerDirectory, "xx")
-	f.setStoreFaults(control.Faults{})
+	f.SetStoreFaults(control.Faults{})
 	const scan = "find . -type f -size 2c | wc -l"
-	f.hosts[0].runScript(scan + "; sleep 2") // A host reports what pages have answered within 1 s.
-	f.waitUntil(func() error {
-		return checkMetric(f.cluster.Info.Gateways[0].DebugAddress, "duplexfs_unstored_name_checks", 0)
+	f.Hosts[0].RunScript(scan + "; sleep 2") // A host reports what pages have answered within 1 s.
+	f.WaitUntil(func() error {
+		return e2e.CheckMetric(f.Cluster.Info.Gateways[0].DebugAddress, "duplexfs_unstored_name_checks", 0)
 	})
-	f.restartFirstGateway() // It makes the checks due.
-	f.waitUntil(func() error {
-		if count := f.readCounter("duplexfs_name_checks_total"); count < directoryCount {
+	f.RestartFirstGateway() // It makes the checks due.
+	f.WaitUntil(func() error {
+		if count := f.ReadCounter("duplexfs_name_checks_total"); count < directoryCount {
 			return fmt.Errorf("%d checks have started, expected at least %d", count, directoryCount)
 		}
 		return nil
 	})
-	f.waitForOutput(f.startProcess(0), scan, fmt.Sprint(directoryCount))
+	f.WaitForOutput(f.StartProcess(0), scan, fmt.Sprint(directoryCount))
 	// After a restart the host reports the listings again, and the names that the gateway has answered itself.
-	require.Less(t, f.readCounter("duplexfs_name_checks_total"), directoryCount*filesPerDirectory/2)
+	require.Less(t, f.ReadCounter("duplexfs_name_checks_total"), directoryCount*filesPerDirectory/2)
 }
 
 func TestScanOfUnverifiedFilesShowsTheirOwnPermissions(t *testing.T) {
 	const keyCount = 700
-	f := startClusterWithoutEagerImports(t, "755")
-	previousCount, writtenCount := f.readCounter("duplexfs_unverified_imports_total"), 0
+	f := e2e.StartClusterWithoutEagerImports(t, "755")
+	previousCount, writtenCount := f.ReadCounter("duplexfs_unverified_imports_total"), 0
 	// A scan of the bucket can import some keys with requests.
-	for f.readCounter("duplexfs_unverified_imports_total")-previousCount < keyCount {
+	for f.ReadCounter("duplexfs_unverified_imports_total")-previousCount < keyCount {
 		require.Less(t, writtenCount, 10*keyCount, "too few keys are imported from their events")
 		for range 10 {
-			f.putObjectWithUserMetadata(fmt.Sprintf("in/%04d", writtenCount), "body", privateFileMetadata)
+			f.PutObjectWithUserMetadata(fmt.Sprintf("in/%04d", writtenCount), "body", e2e.PrivateFileMetadata)
 			for index := 1; index < 10; index++ {
-				f.putObject(fmt.Sprintf("in/%04d", writtenCount+index), "body")
+				f.PutObject(fmt.Sprintf("in/%04d", writtenCount+index), "body")
 			}
 			writtenCount += 10
 		}
-		f.waitForQueuedEvents(0)
+		f.WaitForQueuedEvents(0)
 	}
 	require.Equal(t, fmt.Sprintf("%d -rw-------\n%d -rw-r--r--", writtenCount/10, writtenCount/10*9),
-		f.hosts[0].runScript("ls -l in | grep ^- | cut -c1-10 | LC_ALL=C sort | uniq -c | sed 's/^ *//'"))
+		f.Hosts[0].RunScript("ls -l in | grep ^- | cut -c1-10 | LC_ALL=C sort | uniq -c | sed 's/^ *//'"))
 }
 
 // A distant host gets a page with the reply to each change of a sequence.
 func TestSequenceOfChangesSeesEveryChangeThatHasReturned(t *testing.T) {
-	startDistantGateways(t).runPython(`
+	e2e.StartDistantGateways(t).RunPython(`
 for index in range(6):
     directory = "%d/" % index
     os.mkdir(local + directory)

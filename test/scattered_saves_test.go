@@ -6,11 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestConcurrentRangeSavesMerge(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
-	output := f.hosts[0].runScript(`python3 -c '
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: e2e.LongLease})
+	output := f.Hosts[0].RunScript(`python3 -c '
 import fcntl, multiprocessing, os
 context, writer_count, range_size = multiprocessing.get_context("fork"), 40, 1200
 barrier = context.Barrier(writer_count)
@@ -31,8 +32,8 @@ print(os.listdir(), open("records", "rb").read() == b"X." * (writer_count * rang
 }
 
 func TestScatteredSaveSucceedsAfterItsFileHasGainedLinks(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].runScript("export other=" + f.hosts[1].directory + "; " + formatPython(`
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].RunScript("export other=" + f.Hosts[1].Directory + "; " + e2e.FormatPython(`
 for name, linker in [("first", "."), ("second", os.environ["other"])]:
     expected = bytearray(os.urandom(256000))
     with open(name, "wb") as file:

@@ -9,44 +9,45 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/testing/buckettest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestPlainMarkerHidesNoVersionOnSeaweedFS(t *testing.T) {
 	var first string
-	f := startSeaweedFSCluster(t, func(f *fixture) {
-		f.putObject("claims/", "")
-		first = f.putObject("claims/scan", "first")
-		f.putObject("claims/scan", "second")
+	f := e2e.StartSeaweedFSCluster(t, func(f *e2e.Fixture) {
+		f.PutObject("claims/", "")
+		first = f.PutObject("claims/scan", "first")
+		f.PutObject("claims/scan", "second")
 	})
-	require.Contains(t, f.runTool("history", f.directory+"/claims/scan"), first)
+	require.Contains(t, f.RunTool("history", f.Directory+"/claims/scan"), first)
 }
 
 func TestRestoreKeepsAFilePrivateOnSeaweedFS(t *testing.T) {
-	f := startSeaweedFSCluster(t, func(*fixture) {})
-	f.hosts[0].runScript("mkdir -m 751 claims")
-	f.runTool("sync", f.directory)
-	version := f.putObject("claims/scan", "secret")
-	f.runTool("sync", f.directory)
-	require.NoError(t, f.hosts[0].Unlink("claims/scan"))
-	f.runTool("restore", f.directory+"/claims/scan", "--version", version)
-	require.Equal(t, "640", f.hosts[0].runScript("stat -c %a claims/scan"))
+	f := e2e.StartSeaweedFSCluster(t, func(*e2e.Fixture) {})
+	f.Hosts[0].RunScript("mkdir -m 751 claims")
+	f.RunTool("sync", f.Directory)
+	version := f.PutObject("claims/scan", "secret")
+	f.RunTool("sync", f.Directory)
+	require.NoError(t, f.Hosts[0].Unlink("claims/scan"))
+	f.RunTool("restore", f.Directory+"/claims/scan", "--version", version)
+	require.Equal(t, "640", f.Hosts[0].RunScript("stat -c %a claims/scan"))
 }
 
 // restorePrivateFile restores an object that inherited mode 0600, after script has run and the records of the markers have expired.
 // It returns the file's mode and the output of restore.
 func restorePrivateFile(t *testing.T, script string) (mode, output string, err error) {
-	f := startSeaweedFSCluster(t, func(*fixture) {})
-	f.hosts[0].runScript("mkdir -m 700 claims")
-	f.runTool("sync", f.directory)
-	version := f.putObject("claims/scan", "secret")
-	f.runTool("sync", f.directory)
-	f.hosts[0].runScript("sleep 1.5; " + script) // The store's times have whole seconds.
-	f.runTool("sync", f.directory)
-	f.purgeVersions(isMarkerRecord)
-	arguments := []string{"restore", f.directory + "/claims/scan", "--version", version, "--cluster", f.cluster.InfoPath()}
-	combined, err := exec.CommandContext(t.Context(), f.cluster.Config.Binary, arguments...).CombinedOutput()
-	f.hosts[0].requireContent("claims/scan", "secret")
-	return f.hosts[0].runScript("stat -c %a claims/scan"), string(combined), err
+	f := e2e.StartSeaweedFSCluster(t, func(*e2e.Fixture) {})
+	f.Hosts[0].RunScript("mkdir -m 700 claims")
+	f.RunTool("sync", f.Directory)
+	version := f.PutObject("claims/scan", "secret")
+	f.RunTool("sync", f.Directory)
+	f.Hosts[0].RunScript("sleep 1.5; " + script) // The store's times have whole seconds.
+	f.RunTool("sync", f.Directory)
+	purgeVersions(f, isMarkerRecord)
+	arguments := []string{"restore", f.Directory + "/claims/scan", "--version", version, "--cluster", f.Cluster.InfoPath()}
+	combined, err := exec.CommandContext(t.Context(), f.Cluster.Config.Binary, arguments...).CombinedOutput()
+	f.Hosts[0].RequireContent("claims/scan", "secret")
+	return f.Hosts[0].RunScript("stat -c %a claims/scan"), string(combined), err
 }
 
 func TestRestoreKeepsAFilePrivateInAnOpenedDirectoryOnSeaweedFS(t *testing.T) {
@@ -77,23 +78,23 @@ func TestRestoredFileInheritsNothingFromAnOpenedDirectoryOnSeaweedFS(t *testing.
 
 func TestRestoreSelectsTheWriteThatEndedLastOnSeaweedFS(t *testing.T) {
 	draftCountByKey := map[string]int{"claims/unchanged": 1, "claims/damaged": 1, "claims/busy": 20}
-	f := startSeaweedFSCluster(t, func(*fixture) {})
+	f := e2e.StartSeaweedFSCluster(t, func(*e2e.Fixture) {})
 	for key, draftCount := range draftCountByKey {
 		for range draftCount {
-			f.putObject(key, "draft")
+			f.PutObject(key, "draft")
 		}
 	}
-	f.hosts[0].runScript("sleep 1.5") // The store's times have whole seconds.
+	f.Hosts[0].RunScript("sleep 1.5") // The store's times have whole seconds.
 	for key := range draftCountByKey {
-		f.putObject(key, buckettest.SlowBody)
+		f.PutObject(key, buckettest.SlowBody)
 	}
-	moment := f.hosts[0].runScript("date -u +%FT%T.%NZ; sleep 1.5")
-	f.putObject("claims/damaged", "damage")
-	require.NotRegexp(t, "claims/(unchanged|busy)", f.runTool("restore", f.directory+"/claims", "--at", moment))
+	moment := f.Hosts[0].RunScript("date -u +%FT%T.%NZ; sleep 1.5")
+	f.PutObject("claims/damaged", "damage")
+	require.NotRegexp(t, "claims/(unchanged|busy)", f.RunTool("restore", f.Directory+"/claims", "--at", moment))
 	for key := range draftCountByKey {
-		f.hosts[0].requireContent(key, buckettest.SlowBody)
+		f.Hosts[0].RequireContent(key, buckettest.SlowBody)
 	}
 	var history admin.History
-	require.NoError(t, json.Unmarshal([]byte(f.runTool("history", f.directory+"/claims/busy")), &history))
+	require.NoError(t, json.Unmarshal([]byte(f.RunTool("history", f.Directory+"/claims/busy")), &history))
 	require.EqualValues(t, len(buckettest.SlowBody), history.Versions[0].Size)
 }

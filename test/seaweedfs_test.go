@@ -7,104 +7,82 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/gateway/bucket"
-	"duplexfs.dev/duplexfs/internal/testing/buckettest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// startSeaweedFSCluster returns a cluster without a feed whose gateway sees the defects of SeaweedFS.
-// writeObjects runs while the gateway is down.
-func startSeaweedFSCluster(t *testing.T, writeObjects func(*fixture)) *fixture {
-	f, _ := startProxiedSeaweedFSCluster(t, writeObjects)
-	return f
-}
-
-func startProxiedSeaweedFSCluster(t *testing.T, writeObjects func(*fixture)) (*fixture, *storeProxy) {
-	f, proxy := startProxiedCluster(t, "--queue-url=")
-	info := &f.cluster.Info
-	client := buckettest.OpenConfig(t, bucket.Config{
-		Endpoint: info.S3Endpoint, Region: info.Region, Bucket: info.Bucket, Credentials: credentials.NewStaticCredentialsProvider(info.AccessKey, info.SecretKey, ""),
-	})
-	f.cluster.Gateways[0].Kill()
-	proxy.setHandler((&buckettest.SeaweedFSProxy{Store: proxy.store, Client: client, SDK: f.bucket.SDK}).ServeHTTP)
-	writeObjects(f)
-	f.restartFirstGateway()
-	return f, proxy
-}
-
 func TestRenameKeepsAGzipBodyOnSeaweedFS(t *testing.T) {
-	f, expected := startSeaweedFSCluster(t, func(*fixture) {}), tree{}
+	f, expected := e2e.StartSeaweedFSCluster(t, func(*e2e.Fixture) {}), e2e.Tree{}
 	for name, size := range map[string]int{"small.html": 20_000, "large.html": 9 << 20} {
 		var body bytes.Buffer
 		writer, err := gzip.NewWriterLevel(&body, gzip.NoCompression)
 		require.NoError(t, err)
-		_, err = writer.Write([]byte(generateContent(1, size)))
+		_, err = writer.Write([]byte(e2e.GenerateContent(1, size)))
 		require.NoError(t, err)
 		require.NoError(t, writer.Close())
-		f.hosts[0].writeFile(name, body.String())
+		f.Hosts[0].MustWriteFile(name, body.String())
 		expected["moved-"+name] = body.String()
 	}
-	f.runTool("sync", f.directory)
-	f.hosts[0].runScript("for name in *.html; do mv $name moved-$name; done")
-	require.NoError(t, f.syncAndCompare(expected))
+	f.RunTool("sync", f.Directory)
+	f.Hosts[0].RunScript("for name in *.html; do mv $name moved-$name; done")
+	require.NoError(t, f.SyncAndCompare(expected))
 }
 
 func TestObjectsFromBeforeVersioningAreServedOnSeaweedFS(t *testing.T) {
-	large, report := generateContent(1, 9<<20), generateContent(2, 400_000)
-	f := startSeaweedFSCluster(t, func(f *fixture) {
-		f.runWithoutVersioning(func() {
-			for name, body := range (tree{"replaced": "old", "deleted": "old", "large": large, "report": report}) {
-				f.putObject(name, body)
+	large, report := e2e.GenerateContent(1, 9<<20), e2e.GenerateContent(2, 400_000)
+	f := e2e.StartSeaweedFSCluster(t, func(f *e2e.Fixture) {
+		runWithoutVersioning(f, func() {
+			for name, body := range (e2e.Tree{"replaced": "old", "deleted": "old", "large": large, "report": report}) {
+				f.PutObject(name, body)
 			}
 		})
-		f.putObject("replaced", "new")
-		f.deleteObject("deleted")
+		f.PutObject("replaced", "new")
+		f.DeleteObject("deleted")
 	})
-	f.runTool("import", f.directory)
-	require.NoError(t, f.compareMounts(tree{"replaced": "new", "large": large, "report": report}))
-	f.restartFirstGateway()
-	file := f.hosts[0].startWrite("report", os.O_WRONLY, "edit")
-	f.putObject("report", "object")
+	f.RunTool("import", f.Directory)
+	require.NoError(t, f.CompareMounts(e2e.Tree{"replaced": "new", "large": large, "report": report}))
+	f.RestartFirstGateway()
+	file := f.Hosts[0].StartWrite("report", os.O_WRONLY, "edit")
+	f.PutObject("report", "object")
 	require.NoError(t, file.Close())
-	f.waitForTree(tree{"replaced": "new", "large": large, "report": "object", "report.conflict": "edit" + report[4:]})
+	f.WaitForTree(e2e.Tree{"replaced": "new", "large": large, "report": "object", "report.conflict": "edit" + report[4:]})
 }
 
 func TestRemovalOfAMarkerIsRefusedOnSeaweedFS(t *testing.T) {
-	f := startSeaweedFSCluster(t, func(f *fixture) { f.putObject("full/doc", "body") })
-	require.NoError(t, f.hosts[0].Rename("full", "moved"))
-	require.NoError(t, f.hosts[0].Mkdir("moved/empty"))
-	f.runTool("sync", f.directory)
-	require.ErrorIs(t, f.hosts[0].Rmdir("moved/empty"), syscall.ENOTSUP)
-	require.ErrorIs(t, f.hosts[0].Rename("moved", "full"), syscall.ENOTSUP)
-	require.NoError(t, f.syncAndCompare(tree{"moved/empty/": "", "moved/doc": "body"}))
+	f := e2e.StartSeaweedFSCluster(t, func(f *e2e.Fixture) { f.PutObject("full/doc", "body") })
+	require.NoError(t, f.Hosts[0].Rename("full", "moved"))
+	require.NoError(t, f.Hosts[0].Mkdir("moved/empty"))
+	f.RunTool("sync", f.Directory)
+	require.ErrorIs(t, f.Hosts[0].Rmdir("moved/empty"), syscall.ENOTSUP)
+	require.ErrorIs(t, f.Hosts[0].Rename("moved", "full"), syscall.ENOTSUP)
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"moved/empty/": "", "moved/doc": "body"}))
 }
 
 func TestFileTakesTheNameOfAnEmptiedPrefixOnSeaweedFS(t *testing.T) {
-	f := startSeaweedFSCluster(t, func(f *fixture) {
-		f.putObject("out/part", "body")
-		f.deleteObject("out/part")
+	f := e2e.StartSeaweedFSCluster(t, func(f *e2e.Fixture) {
+		f.PutObject("out/part", "body")
+		f.DeleteObject("out/part")
 	})
-	f.hosts[0].writeFile("out", "file")
-	require.NoError(t, f.syncAndCompare(tree{"out": "file"}))
+	f.Hosts[0].MustWriteFile("out", "file")
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"out": "file"}))
 }
 
 func TestMarkerWhoseModeSeaweedFSHasDroppedIsPrivate(t *testing.T) {
-	f := startSeaweedFSCluster(t, func(*fixture) {})
-	f.hosts[0].runScript("mkdir -m 755 parent")
-	f.runTool("sync", f.directory)
-	f.putObjectWithUserMetadata("parent/private/", "", map[string]string{"file-permissions": "0040700"})
-	f.runTool("sync", f.directory)
-	f.putObject("parent/private/doc", "body")
-	f.putObject("parent/implicit/doc", "body")
-	f.runTool("sync", f.directory)
-	modes := f.hosts[0].runScript("cd parent; stat -c %a private private/doc implicit implicit/doc")
+	f := e2e.StartSeaweedFSCluster(t, func(*e2e.Fixture) {})
+	f.Hosts[0].RunScript("mkdir -m 755 parent")
+	f.RunTool("sync", f.Directory)
+	f.PutObjectWithUserMetadata("parent/private/", "", map[string]string{"file-permissions": "0040700"})
+	f.RunTool("sync", f.Directory)
+	f.PutObject("parent/private/doc", "body")
+	f.PutObject("parent/implicit/doc", "body")
+	f.RunTool("sync", f.Directory)
+	modes := f.Hosts[0].RunScript("cd parent; stat -c %a private private/doc implicit implicit/doc")
 	require.Equal(t, "700\n600\n755\n644", modes)
 
-	f.hosts[0].runScript("chmod 750 parent/private")
-	f.runTool("sync", f.directory)
-	f.restartFirstGateway()
-	f.runTool("sync", f.directory)
-	require.Equal(t, "750", f.hosts[0].runScript("stat -c %a parent/private"))
+	f.Hosts[0].RunScript("chmod 750 parent/private")
+	f.RunTool("sync", f.Directory)
+	f.RestartFirstGateway()
+	f.RunTool("sync", f.Directory)
+	require.Equal(t, "750", f.Hosts[0].RunScript("stat -c %a parent/private"))
 }

@@ -10,66 +10,67 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 // createLinkedFile gives the names doc and other to one exported file.
-func (f *fixture) createLinkedFile() {
-	f.importObject("doc", "base")
-	f.hosts[0].runScript("ln doc other")
-	f.waitForObject("other", "base")
+func createLinkedFile(f *e2e.Fixture) {
+	f.ImportObject("doc", "base")
+	f.Hosts[0].RunScript("ln doc other")
+	f.WaitForObject("other", "base")
 }
 
 func TestHandleOfHardLinkIgnoresPutOnLockedName(t *testing.T) {
 	for name, isLockHeld := range map[string]bool{"held": true, "released": false} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.createLinkedFile()
-			locked := f.hosts[0].openFile("doc", os.O_RDONLY)
-			require.NoError(t, locked.Lock(exclusiveFlock))
+			f := e2e.UseSharedCluster(t)
+			createLinkedFile(f)
+			locked := f.Hosts[0].OpenFile("doc", os.O_RDONLY)
+			require.NoError(t, locked.Lock(e2e.ExclusiveFlock))
 			if !isLockHeld {
-				require.NoError(t, locked.Unlock(exclusiveFlock))
+				require.NoError(t, locked.Unlock(e2e.ExclusiveFlock))
 			}
-			file := f.hosts[1].openFile("other", os.O_RDWR)
-			f.importObject("doc", "object")
-			f.hosts[1].runScript("cat doc")
+			file := f.Hosts[1].OpenFile("other", os.O_RDWR)
+			f.ImportObject("doc", "object")
+			f.Hosts[1].RunScript("cat doc")
 			require.NoError(t, file.Lock(fileagent.Lock{Kind: fileagent.POSIX}))
-			requireHandleContent(t, file, "base")
-			require.NoError(t, errors.Join(f.hosts[1].Unlink("doc"), file.WriteRange(0, []byte("EDIT")), file.Close()))
-			f.waitForTree(tree{"other": "EDIT"})
+			e2e.RequireHandleContent(t, file, "base")
+			require.NoError(t, errors.Join(f.Hosts[1].Unlink("doc"), file.WriteRange(0, []byte("EDIT")), file.Close()))
+			f.WaitForTree(e2e.Tree{"other": "EDIT"})
 		})
 	}
 }
 
-var separationByName = map[string]func(*fixture){
-	"put": func(f *fixture) { f.importObject("doc", "object") },
-	"delete": func(f *fixture) {
-		f.deleteObject("doc")
-		f.waitForAbsence(2, "doc")
-		f.hosts[2].writeFile("doc", "new")
+var separationByName = map[string]func(*e2e.Fixture){
+	"put": func(f *e2e.Fixture) { f.ImportObject("doc", "object") },
+	"delete": func(f *e2e.Fixture) {
+		f.DeleteObject("doc")
+		f.WaitForAbsence(2, "doc")
+		f.Hosts[2].MustWriteFile("doc", "new")
 	},
 }
 
 func TestLocksCoverBothNamesOfSeparatedLinkUntilReleased(t *testing.T) {
 	for name, separate := range separationByName {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.createLinkedFile()
+			f := e2e.UseSharedCluster(t)
+			createLinkedFile(f)
 			sharedFlock := fileagent.Lock{Kind: fileagent.Flock, IsShared: true}
-			first, second := f.hosts[0].openFile("other", os.O_RDONLY), f.hosts[1].openFile("doc", os.O_RDONLY)
+			first, second := f.Hosts[0].OpenFile("other", os.O_RDONLY), f.Hosts[1].OpenFile("doc", os.O_RDONLY)
 			require.NoError(t, errors.Join(first.Lock(sharedFlock), second.Lock(sharedFlock)))
 			separate(f)
-			doc, other := f.hosts[0].openFile("doc", os.O_RDWR), f.hosts[0].openFile("other", os.O_RDWR)
-			waiter, result := f.hosts[2].openFile("doc", os.O_RDWR), make(chan error, 1)
-			go func() { result <- waiter.Lock(exclusiveFlock) }()
+			doc, other := f.Hosts[0].OpenFile("doc", os.O_RDWR), f.Hosts[0].OpenFile("other", os.O_RDWR)
+			waiter, result := f.Hosts[2].OpenFile("doc", os.O_RDWR), make(chan error, 1)
+			go func() { result <- waiter.Lock(e2e.ExclusiveFlock) }()
 			for _, holder := range []*fileagent.File{first, second} {
-				require.ErrorIs(t, doc.Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
-				require.ErrorIs(t, other.Lock(nonBlockingFlock), syscall.EWOULDBLOCK)
+				require.ErrorIs(t, doc.Lock(e2e.NonBlockingFlock), syscall.EWOULDBLOCK)
+				require.ErrorIs(t, other.Lock(e2e.NonBlockingFlock), syscall.EWOULDBLOCK)
 				require.Empty(t, result)
 				require.NoError(t, holder.Unlock(sharedFlock))
 			}
 			require.NoError(t, <-result)
-			require.NoError(t, errors.Join(other.Lock(nonBlockingFlock), waiter.Unlock(exclusiveFlock), doc.Lock(nonBlockingFlock)))
+			require.NoError(t, errors.Join(other.Lock(e2e.NonBlockingFlock), waiter.Unlock(e2e.ExclusiveFlock), doc.Lock(e2e.NonBlockingFlock)))
 		})
 	}
 }
@@ -77,14 +78,14 @@ func TestLocksCoverBothNamesOfSeparatedLinkUntilReleased(t *testing.T) {
 func TestOldDescriptorOfSeparatedNameCannotLock(t *testing.T) {
 	for name, separate := range separationByName {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.createLinkedFile()
-			doc, other := f.hosts[0].openFile("doc", os.O_RDWR), f.hosts[0].openFile("other", os.O_RDWR)
+			f := e2e.UseSharedCluster(t)
+			createLinkedFile(f)
+			doc, other := f.Hosts[0].OpenFile("doc", os.O_RDWR), f.Hosts[0].OpenFile("other", os.O_RDWR)
 			separate(f)
-			require.NoError(t, f.hosts[2].openFile("doc", os.O_RDWR).Lock(nonBlockingFlock))
-			for _, lock := range []fileagent.Lock{exclusiveFlock, {Kind: fileagent.POSIX}} {
+			require.NoError(t, f.Hosts[2].OpenFile("doc", os.O_RDWR).Lock(e2e.NonBlockingFlock))
+			for _, lock := range []fileagent.Lock{e2e.ExclusiveFlock, {Kind: fileagent.POSIX}} {
 				require.ErrorIs(t, doc.Lock(lock), syscall.EIO)
-				remote := f.hosts[1].openFile("other", os.O_RDWR)
+				remote := f.Hosts[1].OpenFile("other", os.O_RDWR)
 				require.NoError(t, errors.Join(remote.Lock(lock), remote.Unlock(lock), other.Lock(lock), other.Unlock(lock)))
 			}
 		})
@@ -92,56 +93,56 @@ func TestOldDescriptorOfSeparatedNameCannotLock(t *testing.T) {
 }
 
 func TestOldDescriptorOfSeparatedNameCannotLockAfterTheOtherNameIsRemoved(t *testing.T) {
-	for name, removeOther := range map[string]func(*fixture){
-		"unlink":     func(f *fixture) { f.hosts[1].runScript("rm other") },
-		"own unlink": func(f *fixture) { f.hosts[0].runScript("rm other") },
-		"rename":     func(f *fixture) { f.hosts[1].runScript("printf next > next; mv next other") },
+	for name, removeOther := range map[string]func(*e2e.Fixture){
+		"unlink":     func(f *e2e.Fixture) { f.Hosts[1].RunScript("rm other") },
+		"own unlink": func(f *e2e.Fixture) { f.Hosts[0].RunScript("rm other") },
+		"rename":     func(f *e2e.Fixture) { f.Hosts[1].RunScript("printf next > next; mv next other") },
 		"delete":     deleteLockedLink,
-		"later file": func(f *fixture) { deleteLockedLink(f); f.hosts[1].writeFile("other", "next") },
+		"later file": func(f *e2e.Fixture) { deleteLockedLink(f); f.Hosts[1].MustWriteFile("other", "next") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.createLinkedFile()
-			doc := f.hosts[0].openFile("doc", os.O_RDWR)
-			f.importObject("doc", "object")
+			f := e2e.UseSharedCluster(t)
+			createLinkedFile(f)
+			doc := f.Hosts[0].OpenFile("doc", os.O_RDWR)
+			f.ImportObject("doc", "object")
 			removeOther(f)
-			require.ErrorIs(t, doc.Lock(nonBlockingFlock), syscall.EIO)
+			require.ErrorIs(t, doc.Lock(e2e.NonBlockingFlock), syscall.EIO)
 		})
 	}
 }
 
 // deleteLockedLink deletes the object of other while a lock keeps its inode.
-func deleteLockedLink(f *fixture) {
-	require.NoError(f.t, f.hosts[1].openFile("other", os.O_RDWR).Lock(fileagent.Lock{Kind: fileagent.POSIX}))
-	f.deleteObject("other")
-	f.waitForAbsence(1, "other")
+func deleteLockedLink(f *e2e.Fixture) {
+	require.NoError(f.T, f.Hosts[1].OpenFile("other", os.O_RDWR).Lock(fileagent.Lock{Kind: fileagent.POSIX}))
+	f.DeleteObject("other")
+	f.WaitForAbsence(1, "other")
 }
 
 func TestDescriptorThatIsOpenedAfterASeparationLocksItsUnlinkedFile(t *testing.T) {
-	f := useSharedCluster(t)
-	f.createLinkedFile()
-	f.importObject("doc", "object")
-	other := f.hosts[0].openFile("other", os.O_RDWR)
-	require.NoError(t, errors.Join(f.hosts[1].Unlink("other"), other.Lock(nonBlockingFlock)))
+	f := e2e.UseSharedCluster(t)
+	createLinkedFile(f)
+	f.ImportObject("doc", "object")
+	other := f.Hosts[0].OpenFile("other", os.O_RDWR)
+	require.NoError(t, errors.Join(f.Hosts[1].Unlink("other"), other.Lock(e2e.NonBlockingFlock)))
 }
 
 func TestLocksCoverANameAfterSeveralSeparations(t *testing.T) {
 	for name, separate := range separationByName {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.importObject("doc", "base")
+			f := e2e.UseSharedCluster(t)
+			f.ImportObject("doc", "base")
 			var holders []*fileagent.File
 			for index := range int64(3) {
-				holders = append(holders, f.startProcess(0).openFile("doc", os.O_RDWR))
+				holders = append(holders, f.StartProcess(0).OpenFile("doc", os.O_RDWR))
 				if index != 1 { // The second inode has no lock.
 					require.NoError(t, holders[index].Lock(newByteLock(index, false)))
 				}
-				f.hosts[1].runScript(fmt.Sprintf("printf %[1]d > doc; ln doc link%[1]d", index))
-				f.waitForObject("doc", strconv.FormatInt(index, 10))
-				f.waitForObject(fmt.Sprintf("link%d", index), strconv.FormatInt(index, 10))
+				f.Hosts[1].RunScript(fmt.Sprintf("printf %[1]d > doc; ln doc link%[1]d", index))
+				f.WaitForObject("doc", strconv.FormatInt(index, 10))
+				f.WaitForObject(fmt.Sprintf("link%d", index), strconv.FormatInt(index, 10))
 				separate(f)
 			}
-			rival := f.hosts[1].openFile("doc", os.O_RDWR)
+			rival := f.Hosts[1].OpenFile("doc", os.O_RDWR)
 			for _, index := range []int64{2, 0} {
 				require.ErrorIs(t, rival.Lock(newByteLock(index, false)), syscall.EAGAIN)
 				require.NoError(t, errors.Join(holders[index].Close(), rival.Lock(newByteLock(index, false))))
@@ -154,22 +155,22 @@ func TestSaveThroughSeparatedNameBecomesConflictCopy(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		separation, beforeSave string
-		expected               tree
+		expected               e2e.Tree
 	}{
-		"put":           {"put", "true", tree{"doc": "object", "other": "base"}},
-		"delete":        {"delete", "true", tree{"doc": "new", "other": "base"}},
-		"removed link":  {"put", "rm other", tree{"doc": "object"}},
-		"replaced link": {"put", "printf next > next; mv next other", tree{"doc": "object", "other": "next"}},
+		"put":           {"put", "true", e2e.Tree{"doc": "object", "other": "base"}},
+		"delete":        {"delete", "true", e2e.Tree{"doc": "new", "other": "base"}},
+		"removed link":  {"put", "rm other", e2e.Tree{"doc": "object"}},
+		"replaced link": {"put", "printf next > next; mv next other", e2e.Tree{"doc": "object", "other": "next"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.createLinkedFile()
-			file := f.hosts[0].startWrite("doc", os.O_WRONLY, "ED")
+			f := e2e.UseSharedCluster(t)
+			createLinkedFile(f)
+			file := f.Hosts[0].StartWrite("doc", os.O_WRONLY, "ED")
 			separationByName[test.separation](f)
-			f.hosts[0].runScript(test.beforeSave)
+			f.Hosts[0].RunScript(test.beforeSave)
 			require.NoError(t, errors.Join(file.Sync(), file.WriteAll([]byte("I")), file.Close()))
 			test.expected["doc.conflict"] = "EDIe"
-			f.waitForTree(test.expected)
+			f.WaitForTree(test.expected)
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // The path local and descriptor belong to a file of user 1001 on one host, and the path remote to that file on another host.
@@ -21,7 +22,7 @@ def punch_hole():
 `
 
 func TestUnprivilegedWriterClearsSetuid(t *testing.T) {
-	skipUnlessRoot(t)
+	e2e.SkipUnlessRoot(t)
 	for name, scenario := range map[string]struct{ program, expectedMode string }{
 		"hole":                   {`os.chmod(local, 0o6777); os.seteuid(1002); punch_hole()`, "777"},
 		"root":                   {`os.chmod(local, 0o6777); punch_hole(); os.write(descriptor, b"x")`, "6777"},
@@ -31,17 +32,17 @@ func TestUnprivilegedWriterClearsSetuid(t *testing.T) {
 		"chmod after write":      {`os.seteuid(1001); os.write(descriptor, b"x"); os.fchmod(descriptor, 0o4755)`, "4755"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.runPython(setuidPrelude + scenario.program + "; os.fsync(descriptor)")
-			require.Equal(t, scenario.expectedMode, f.hosts[1].runScript("stat -c %a tool"))
+			f := e2e.UseSharedCluster(t)
+			f.RunPython(setuidPrelude + scenario.program + "; os.fsync(descriptor)")
+			require.Equal(t, scenario.expectedMode, f.Hosts[1].RunScript("stat -c %a tool"))
 		})
 	}
 }
 
 func TestSquashedRootClearsSetuid(t *testing.T) {
-	f := startSmallCluster(t)
-	f.hosts[0].runScript("echo content | tee appended emptied truncated punched; chmod 4777 *")
-	host := f.addRestrictedHost(pki.Identity{RootSquash: true})
-	host.runScript("echo x >> appended; dd if=/dev/null of=emptied conv=fsync; dd if=/dev/null of=truncated bs=1 seek=1 conv=fsync; fallocate -p -l 2 punched")
-	require.Equal(t, "777\n777\n777\n777", f.hosts[0].runScript("stat -c %a *"))
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("echo content | tee appended emptied truncated punched; chmod 4777 *")
+	host := f.AddRestrictedHost(pki.Identity{RootSquash: true})
+	host.RunScript("echo x >> appended; dd if=/dev/null of=emptied conv=fsync; dd if=/dev/null of=truncated bs=1 seek=1 conv=fsync; fallocate -p -l 2 punched")
+	require.Equal(t, "777\n777\n777\n777", f.Hosts[0].RunScript("stat -c %a *"))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -20,11 +21,11 @@ func TestInterruptedExclusiveWaiterKeepsASharedLockOfItsDescription(t *testing.T
 	f, host := startHostWithTimeout(t, "3m")
 	var files []*fileagent.File
 	for index := range fileCount {
-		f.hosts[0].writeFile(fmt.Sprint(index), "data")
-		files = append(files, f.hosts[0].openFile(fmt.Sprint(index), os.O_RDWR))
-		require.NoError(t, files[index].Lock(exclusiveFlock))
+		f.Hosts[0].MustWriteFile(fmt.Sprint(index), "data")
+		files = append(files, f.Hosts[0].OpenFile(fmt.Sprint(index), os.O_RDWR))
+		require.NoError(t, files[index].Lock(e2e.ExclusiveFlock))
 	}
-	script := f.startSuspendedScript(formatPython(fmt.Sprintf(`
+	script := f.StartSuspendedScript(e2e.FormatPython(fmt.Sprintf(`
 def start_waiter(descriptor, mode):
     if (child := os.fork()) == 0: os._exit(ctypes.CDLL(None).flock(descriptor, mode) != 0)
     return child
@@ -41,23 +42,23 @@ for index, child in enumerate(readers):
     if os.waitpid(child, 0)[1] == 0: open(f"{index}.granted", "w").close()
 open("returned", "w").close()
 while not os.path.exists("end"): time.sleep(0.1)
-for child in writers: os.kill(child, signal.SIGKILL)`, filepath.Join(host.MountPath, f.directory), fileCount)))
-	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.cluster.Gateways))
+for child in writers: os.kill(child, signal.SIGKILL)`, filepath.Join(host.MountPath, f.Directory), fileCount)))
+	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.Cluster.Gateways))
 	finished := make(chan error, 1)
-	go func() { finished <- script.finishScript() }()
-	f.waitForPath("interrupted")
+	go func() { finished <- script.FinishScript() }()
+	waitForPath(f, "interrupted")
 	time.Sleep(2 * time.Second)
 	for _, file := range files {
 		require.NoError(t, file.Close())
 	}
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
-	f.waitForPath("returned")
+	waitForPath(f, "returned")
 	time.Sleep(2 * time.Second)
 
-	granted := strings.Fields(f.hosts[0].runScript("basename -s .granted *.granted"))
+	granted := strings.Fields(f.Hosts[0].RunScript("basename -s .granted *.granted"))
 	for _, name := range granted {
-		require.ErrorIs(t, f.hosts[0].openFile(name, os.O_RDWR).Lock(fileagent.Lock{Kind: fileagent.Flock, IsNonBlocking: true}), syscall.EAGAIN, name)
+		require.ErrorIs(t, f.Hosts[0].OpenFile(name, os.O_RDWR).Lock(fileagent.Lock{Kind: fileagent.Flock, IsNonBlocking: true}), syscall.EAGAIN, name)
 	}
-	f.hosts[0].writeFile("end", "")
+	f.Hosts[0].MustWriteFile("end", "")
 	require.NoError(t, <-finished)
 }

@@ -8,11 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 // sharedOpensPrelude has the helpers of the programs below. local has shared opens, and remote does not.
-const sharedOpensPrelude = pathDescriptorPrelude + `
+const sharedOpensPrelude = e2e.PathDescriptorPrelude + `
 import select, subprocess
 
 def lock_other_file():
@@ -240,49 +241,49 @@ var sharedOpensScripts = map[string]string{
 
 // runInMountNamespace runs a bash script in a local directory. $volume and $remote are the test's directory on
 // two hosts.
-func (f *fixture) runInMountNamespace(script string) string {
-	skipUnlessRoot(f.t)
-	return f.hosts[0].runScript("export volume=$PWD remote=" + f.hosts[1].directory + "; cd " + f.t.TempDir() +
+func runInMountNamespace(f *e2e.Fixture, script string) string {
+	e2e.SkipUnlessRoot(f.T)
+	return f.Hosts[0].RunScript("export volume=$PWD remote=" + f.Hosts[1].Directory + "; cd " + f.T.TempDir() +
 		"; unshare --mount bash -eux <<'END'\n" + script + "\nEND")
 }
 
 func TestSharedOpens(t *testing.T) {
-	cluster := startPrivateCluster(t, devcluster.Config{GatewayArgs: longLease}).cluster
+	cluster := e2e.StartPrivateCluster(t, devcluster.Config{GatewayArgs: e2e.LongLease}).Cluster
 	host, err := cluster.AddHost(t.Context(), "--shared-opens")
 	require.NoError(t, err)
-	runTest := func(name string, test func(*fixture)) {
+	runTest := func(name string, test func(*e2e.Fixture)) {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, cluster)
-			f.hosts[0] = f.startProcessOnMount(host.MountPath)
+			f := e2e.NewFixture(t, cluster)
+			f.Hosts[0] = f.StartProcessOnMount(host.MountPath)
 			test(f)
 		})
 	}
 	for name, program := range sharedOpensPrograms {
-		runTest(name, func(f *fixture) { f.runPython(sharedOpensPrelude + program) })
+		runTest(name, func(f *e2e.Fixture) { f.RunPython(sharedOpensPrelude + program) })
 	}
 	for name, script := range sharedOpensScripts {
-		runTest(name, func(f *fixture) { f.runInMountNamespace(script) })
+		runTest(name, func(f *e2e.Fixture) { runInMountNamespace(f, script) })
 	}
 	runTest("PutTearsNoRead", checkPutTearsNoSharedRead)
 }
 
-func checkPutTearsNoSharedRead(f *fixture) {
-	older, newer, host := generateContent(1, 3<<20), generateContent(2, 2<<20), f.hosts[0]
-	f.importObject("doc", older)
-	reader, writer := host.openFile("doc", os.O_RDONLY), host.openFile("doc", os.O_RDWR)
-	f.importObject("doc", newer)
-	host.requireContent("doc", newer)
-	host.runScript("flock lock true; flock doc true")
-	require.NoError(f.t, writer.Lock(fileagent.Lock{}))
-	requireHandleContent(f.t, reader, older)
-	require.NoError(f.t, errors.Join(writer.WriteAll([]byte("edit")), writer.Close()))
-	f.waitForTree(tree{"doc": newer, "doc.conflict": "edit" + older[4:], "lock": ""})
+func checkPutTearsNoSharedRead(f *e2e.Fixture) {
+	older, newer, host := e2e.GenerateContent(1, 3<<20), e2e.GenerateContent(2, 2<<20), f.Hosts[0]
+	f.ImportObject("doc", older)
+	reader, writer := host.OpenFile("doc", os.O_RDONLY), host.OpenFile("doc", os.O_RDWR)
+	f.ImportObject("doc", newer)
+	host.RequireContent("doc", newer)
+	host.RunScript("flock lock true; flock doc true")
+	require.NoError(f.T, writer.Lock(fileagent.Lock{}))
+	e2e.RequireHandleContent(f.T, reader, older)
+	require.NoError(f.T, errors.Join(writer.WriteAll([]byte("edit")), writer.Close()))
+	f.WaitForTree(e2e.Tree{"doc": newer, "doc.conflict": "edit" + older[4:], "lock": ""})
 }
 
 // The stat makes a second kernel inode, because the open file is outdated until the lock.
 func TestSharedOpenUsesThePagesOfAHandleThatALockHasRefreshed(t *testing.T) {
 	arguments := []string{"--shared-opens"}
-	startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, MountArgs: arguments}).runPython(`
+	e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, MountArgs: arguments}).RunPython(`
 for name, flags, access in ("written", os.O_RDWR, mmap.ACCESS_WRITE), ("read", os.O_RDONLY, mmap.ACCESS_READ):
     write_file(remote + name, b"aa")
     first = mmap.mmap(os.open(local + name, flags), 2, access=access)

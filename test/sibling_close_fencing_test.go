@@ -7,15 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 func TestHolderThatWasGrantedAfterCloseOfAnotherDescriptorIsFenced(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
-	f.hosts[1].runScript("printf index > x.idx; printf old > x.dat")
-	index, firstByte := f.hosts[1].openFile("x.idx", os.O_RDWR), fileagent.Lock{Kind: fileagent.POSIX, Length: 1}
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.Hosts[1].RunScript("printf index > x.idx; printf old > x.dat")
+	index, firstByte := f.Hosts[1].OpenFile("x.idx", os.O_RDWR), fileagent.Lock{Kind: fileagent.POSIX, Length: 1}
 	require.NoError(t, index.Lock(firstByte))
-	script := f.startSuspendedScript(formatPython(`
+	script := f.StartSuspendedScript(e2e.FormatPython(`
 import errno
 index = os.open("x.idx", os.O_RDWR)
 thread = threading.Thread(target=fcntl.lockf, args=[index, fcntl.LOCK_EX, 1, 0])
@@ -33,14 +34,14 @@ try:
     os.unlink("x.dat")
 except OSError as error:
     assert error.errno == errno.EIO, error`))
-	f.waitForLockWaiters(1)
+	f.WaitForLockWaiters(1)
 	result := make(chan error, 1)
-	go func() { result <- script.finishScript() }()
-	f.waitForObject("closed", "second")
+	go func() { result <- script.FinishScript() }()
+	f.WaitForObject("closed", "second")
 	require.NoError(t, index.Unlock(firstByte))
-	f.waitForObject("granted", "index")
-	f.expireLease(func() { require.NoError(t, index.Lock(firstByte)) })
-	require.NoError(t, os.WriteFile(script.signalDirectory+"/expired", nil, 0o600))
+	f.WaitForObject("granted", "index")
+	f.ExpireLease(func() { require.NoError(t, index.Lock(firstByte)) })
+	require.NoError(t, os.WriteFile(script.SignalDirectory+"/expired", nil, 0o600))
 	require.NoError(t, <-result)
-	f.hosts[1].requireContent("x.dat", "old")
+	f.Hosts[1].RequireContent("x.dat", "old")
 }

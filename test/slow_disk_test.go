@@ -17,17 +17,18 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/disk"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // startLogWrites changes FIFOs in directories of all shards until the test ends. The bucket has no FIFOs.
-func (f *fixture) startLogWrites() {
+func startLogWrites(f *e2e.Fixture) {
 	var writers sync.WaitGroup
-	f.t.Cleanup(writers.Wait)
+	f.T.Cleanup(writers.Wait)
 	for index := range 24 {
-		path := filepath.Join(f.cluster.Hosts[0].MountPath, fmt.Sprint("load", index), "fifo")
-		require.NoError(f.t, errors.Join(os.Mkdir(filepath.Dir(path), 0o755), syscall.Mkfifo(path, 0o600)))
+		path := filepath.Join(f.Cluster.Hosts[0].MountPath, fmt.Sprint("load", index), "fifo")
+		require.NoError(f.T, errors.Join(os.Mkdir(filepath.Dir(path), 0o755), syscall.Mkfifo(path, 0o600)))
 		writers.Go(func() {
-			for clock.Sleep(f.t.Context(), 50*time.Millisecond) == nil {
+			for clock.Sleep(f.T.Context(), 50*time.Millisecond) == nil {
 				_ = os.Chtimes(path, time.Now(), time.Now()) // Only the load matters.
 			}
 		})
@@ -35,25 +36,25 @@ func (f *fixture) startLogWrites() {
 }
 
 func TestImpairedGatewayHandsOverPastAPlannedLeaderWithASlowDisk(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
-	f.waitForClusterStatus(func(report *admin.Status) bool { return report.Nodes[1].LeaderCount >= 3 })
-	f.startLogWrites()
-	require.NoError(t, f.cluster.Gateways[2].SetDiskFault(disk.Faults{Delay: 500 * time.Millisecond}))
-	f.waitForShardHandover(2)
-	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Blackhole, AccessKeys: []string{f.cluster.Gateways[1].AccessKey}}}})
-	f.waitForShardHandover(1)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
+	f.WaitForClusterStatus(func(report *admin.Status) bool { return report.Nodes[1].LeaderCount >= 3 })
+	startLogWrites(f)
+	require.NoError(t, f.Cluster.Gateways[2].SetDiskFault(disk.Faults{Delay: 500 * time.Millisecond}))
+	waitForShardHandover(f, 2)
+	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Blackhole, AccessKeys: []string{f.Cluster.Gateways[1].AccessKey}}}})
+	waitForShardHandover(f, 1)
 }
 
 // Without that mark, the controller returns the shards every 10 s, and each return cancels their exports.
 func TestGatewayWhoseDiskIsSlowWheneverItLeadsIsMarkedSlow(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
-	f.startLogWrites()
-	require.NoError(t, f.cluster.Gateways[2].SetDiskFault(disk.Faults{Delay: 50 * time.Millisecond}))
-	f.waitForShardHandover(2)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
+	startLogWrites(f)
+	require.NoError(t, f.Cluster.Gateways[2].SetDiskFault(disk.Faults{Delay: 50 * time.Millisecond}))
+	waitForShardHandover(f, 2)
 	// On a busy machine the gateway can stay too far behind to get any shard back, and then needs no mark.
 	handoverCount, wasLeader, isSlow := 1, false, false
 	for start := time.Now(); !isSlow && time.Since(start) < 2*time.Minute; time.Sleep(200 * time.Millisecond) {
-		node := f.waitForClusterStatus(func(*admin.Status) bool { return true }).Nodes[2]
+		node := f.WaitForClusterStatus(func(*admin.Status) bool { return true }).Nodes[2]
 		if wasLeader && node.LeaderCount == 0 {
 			handoverCount++
 		}

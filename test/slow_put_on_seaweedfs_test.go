@@ -4,20 +4,21 @@ import (
 	"testing"
 
 	"duplexfs.dev/duplexfs/internal/testing/buckettest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestPutSlowerThanItsRaceWindowKeepsTheSaveOnSeaweedFS(t *testing.T) {
-	f := startSeaweedFSCluster(t, func(*fixture) {})
-	f.runTool("sync", f.directory)
+	f := e2e.StartSeaweedFSCluster(t, func(*e2e.Fixture) {})
+	f.RunTool("sync", f.Directory)
 	for _, name := range []string{"slow", "sequential"} {
-		f.hosts[0].writeFile(name, "file")
-		f.waitForObject(name, "file")
+		f.Hosts[0].MustWriteFile(name, "file")
+		f.WaitForObject(name, "file")
 	}
-	f.waitForWriteAge("slow", 0)
-	f.waitForWriteAge("sequential", 0)
-	f.putObject("slow", buckettest.SlowBody)
-	f.putObject("sequential", "object")
-	f.runTool("sync", f.directory)
-	f.waitForTree(tree{"slow": buckettest.SlowBody, "slow.conflict": "file", "sequential": "object"})
-	f.requireRetainedCopies(retainedCopies{"sequential": {"file"}})
+	f.WaitForWriteAge("slow", 0)
+	f.WaitForWriteAge("sequential", 0)
+	f.PutObject("slow", buckettest.SlowBody)
+	f.PutObject("sequential", "object")
+	f.RunTool("sync", f.Directory)
+	f.WaitForTree(e2e.Tree{"slow": buckettest.SlowBody, "slow.conflict": "file", "sequential": "object"})
+	f.RequireRetainedCopies(e2e.RetainedCopies{"sequential": {"file"}})
 }

@@ -6,50 +6,52 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestStaleReaderThatMovesANewInodeKeepsThePut(t *testing.T) {
 	for name, variant := range map[string]struct {
-		consumeFile func(*process) error
-		expected    tree
+		consumeFile func(*e2e.Process) error
+		expected    e2e.Tree
 	}{
-		"unlink": {func(reader *process) error {
+		"unlink": {func(reader *e2e.Process) error {
 			return errors.Join(reader.Rename("doc", "done"), reader.Unlink("done"))
-		}, tree{"done.conflict": "object"}},
-		"overwrite": {func(reader *process) error {
+		}, e2e.Tree{"done.conflict": "object"}},
+		"overwrite": {func(reader *e2e.Process) error {
 			return errors.Join(reader.Rename("doc", "done"), reader.WriteFile("done", []byte("new")))
-		}, tree{"done": "new", "done.conflict": "object"}},
-		"link": {func(reader *process) error {
+		}, e2e.Tree{"done": "new", "done.conflict": "object"}},
+		"link": {func(reader *e2e.Process) error {
 			return errors.Join(reader.Link("doc", "done"), reader.Unlink("doc"), reader.Unlink("done"))
-		}, tree{"done.conflict": "object"}},
-		"backup": {func(reader *process) error {
+		}, e2e.Tree{"done.conflict": "object"}},
+		"backup": {func(reader *e2e.Process) error {
 			return errors.Join(reader.Rename("doc", "old"), reader.WriteFile("doc", []byte("new")), reader.Unlink("old"))
-		}, tree{"doc": "new", "doc.conflict": "object"}},
-		"second read": {func(reader *process) error {
+		}, e2e.Tree{"doc": "new", "doc.conflict": "object"}},
+		"second read": {func(reader *e2e.Process) error {
 			err := reader.Rename("doc", "done")
-			reader.requireContent("done", "object")
+			reader.RequireContent("done", "object")
 			return errors.Join(err, reader.Unlink("done"))
-		}, tree{}},
+		}, e2e.Tree{}},
 	} {
 		for _, origin := range []string{"hard link", "delete", "delete, with a copy in place"} {
 			t.Run(name+" after a "+origin, func(t *testing.T) {
-				f, expected := useSharedCluster(t), maps.Clone(variant.expected)
-				reader := f.startProcess(0)
-				f.importObject("doc", "base")
-				reader.requireContent("doc", "base")
+				f, expected := e2e.UseSharedCluster(t), maps.Clone(variant.expected)
+				reader := f.StartProcess(0)
+				f.ImportObject("doc", "base")
+				reader.RequireContent("doc", "base")
 				if origin != "hard link" {
-					f.deleteObject("doc")
+					f.DeleteObject("doc")
 				} else {
-					require.NoError(t, f.hosts[1].Link("doc", "snapshot"))
+					require.NoError(t, f.Hosts[1].Link("doc", "snapshot"))
 					expected["snapshot"] = "base"
 				}
-				f.runTool("sync", f.directory)
-				f.importObject("doc", "object")
+				f.RunTool("sync", f.Directory)
+				f.ImportObject("doc", "object")
 				if origin == "delete, with a copy in place" {
-					f.copyInPlace("doc")
+					f.CopyInPlace("doc")
 				}
 				require.NoError(t, variant.consumeFile(reader))
-				f.waitForTree(expected)
+				f.WaitForTree(expected)
 			})
 		}
 	}

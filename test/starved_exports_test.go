@@ -11,27 +11,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestLargeFileThatIsRenamedDuringEachUploadIsExported(t *testing.T) {
 	const size = 20 << 20
-	f := startMinimalCluster(t)
-	f.applyToGateways(control.Rule{Action: control.Delay, Delay: 5 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.bucket.Prefix})
-	f.hosts[0].runScript(fmt.Sprintf("mkdir 0 1; truncate -s %d 0/0", size))
+	f := e2e.StartMinimalCluster(t)
+	f.ApplyToGateways(control.Rule{Action: control.Delay, Delay: 5 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix})
+	f.Hosts[0].RunScript(fmt.Sprintf("mkdir 0 1; truncate -s %d 0/0", size))
 	path, renameCount := "0/0", 0
-	f.waitUntil(func() error {
+	f.WaitUntil(func() error {
 		renameCount++
-		file, target := f.hosts[0].openFile(path, os.O_WRONLY), fmt.Sprint(renameCount%2, "/", renameCount)
-		require.NoError(t, errors.Join(file.WriteRange(0, []byte(target)), file.Close(), f.hosts[0].Rename(path, target)))
+		file, target := f.Hosts[0].OpenFile(path, os.O_WRONLY), fmt.Sprint(renameCount%2, "/", renameCount)
+		require.NoError(t, errors.Join(file.WriteRange(0, []byte(target)), file.Close(), f.Hosts[0].Rename(path, target)))
 		path = target
 		time.Sleep(time.Second) // Each name lasts long enough for its upload to start.
-		if len(f.readAllVersions()) == 0 {
+		if len(f.ReadAllVersions()) == 0 {
 			return fmt.Errorf("the bucket has no version after %d renames", renameCount)
 		}
 		return nil
 	})
-	f.setStoreFaults(control.Faults{})
-	f.waitForTree(tree{"0/": "", "1/": "", path: path + strings.Repeat("\x00", size-len(path))})
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForTree(e2e.Tree{"0/": "", "1/": "", path: path + strings.Repeat("\x00", size-len(path))})
 }
 
 func TestLargeFileThatIsRecreatedDuringEachUploadIsExported(t *testing.T) {
@@ -42,19 +43,19 @@ func TestLargeFileThatIsRecreatedDuringEachUploadIsExported(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			const size = 9 << 20
-			f := startMinimalCluster(t)
-			f.applyToGateways(control.Rule{Action: control.Delay, Delay: 4 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.bucket.Prefix})
+			f := e2e.StartMinimalCluster(t)
+			f.ApplyToGateways(control.Rule{Action: control.Delay, Delay: 4 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix})
 			createFile := fmt.Sprintf("truncate -s %d report", size)
-			f.waitUntil(func() error {
-				f.hosts[0].runScript(createFile + "; sleep 1; " + vacateName)
-				if len(f.readAllVersions()["report"]) == 0 {
+			f.WaitUntil(func() error {
+				f.Hosts[0].RunScript(createFile + "; sleep 1; " + vacateName)
+				if len(f.ReadAllVersions()["report"]) == 0 {
 					return errors.New("the bucket has no version of the file")
 				}
 				return nil
 			})
-			f.setStoreFaults(control.Faults{})
-			f.hosts[0].runScript("rm -f report")
-			f.waitForTree(tree{})
+			f.SetStoreFaults(control.Faults{})
+			f.Hosts[0].RunScript("rm -f report")
+			f.WaitForTree(e2e.Tree{})
 		})
 	}
 }
@@ -63,62 +64,62 @@ func TestEachUploadUnderAReusedTemporaryNameIsAborted(t *testing.T) {
 	for name, secondTarget := range map[string]string{"two targets": "second", "one target": "first"} {
 		t.Run(name, func(t *testing.T) {
 			const size = 9 << 20
-			f, expected := startMinimalCluster(t), tree{}
-			f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"UploadPart"}, KeyPrefix: f.bucket.Prefix + "temporary"})
+			f, expected := e2e.StartMinimalCluster(t), e2e.Tree{}
+			f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix + "temporary"})
 			for _, target := range []string{"first", secondTarget} {
-				countUploads, countAborts := f.startRequestCounter("CreateMultipartUpload"), f.startRequestCounter("AbortMultipartUpload")
-				f.hosts[0].runScript(fmt.Sprintf("{ printf %d; head -c %d /dev/zero; } | cat > temporary", len(expected), size-1))
-				f.waitForFirstRequest(countUploads)
-				require.NoError(t, f.hosts[0].Rename("temporary", target))
+				countUploads, countAborts := f.StartRequestCounter("CreateMultipartUpload"), f.StartRequestCounter("AbortMultipartUpload")
+				f.Hosts[0].RunScript(fmt.Sprintf("{ printf %d; head -c %d /dev/zero; } | cat > temporary", len(expected), size-1))
+				waitForFirstRequest(f, countUploads)
+				require.NoError(t, f.Hosts[0].Rename("temporary", target))
 				renameTime := time.Now()
-				f.waitForFirstRequest(countAborts)
+				waitForFirstRequest(f, countAborts)
 				require.Less(t, time.Since(renameTime), 18*time.Second, "the upload continued until its key had been vacant for 20 s")
 				expected[target] = fmt.Sprint(len(expected)) + strings.Repeat("\x00", size-1)
-				f.waitForTree(expected)
+				f.WaitForTree(expected)
 			}
 		})
 	}
 }
 
 // renameDuringExport renames a new file from "old" to "new" while its export is in flight. existing has the other keys of the bucket.
-func (f *fixture) renameDuringExport(existing tree) {
-	t := f.t
+func renameDuringExport(f *e2e.Fixture, existing e2e.Tree) {
+	t := f.T
 	existing["old"] = "file"
 	holdWrites := func(key string) {
-		f.applyToGateways(control.Rule{Action: control.Hold, Operations: writeOperations, KeyPrefix: f.bucket.Prefix + key})
+		f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix + key})
 	}
-	f.runTool("sync", f.directory)
+	f.RunTool("sync", f.Directory)
 	holdWrites("")
-	f.hosts[0].writeFile("old", "file")
-	f.waitForHeldRequests(true)
-	require.NoError(t, f.hosts[0].Rename("old", "new"))
+	f.Hosts[0].MustWriteFile("old", "file")
+	f.WaitForHeldRequests(true)
+	require.NoError(t, f.Hosts[0].Rename("old", "new"))
 	holdWrites("new")
 	// The export and the delete of another file take longer than a delete of the old key would.
-	f.hosts[0].writeFile("other", "file")
-	f.waitForObject("other", "file")
-	require.NoError(t, f.hosts[0].Unlink("other"))
-	f.waitUntil(func() error { return f.compareBucket(existing) })
-	f.setStoreFaults(control.Faults{})
-	f.waitForTree(tree{"new": "file"})
+	f.Hosts[0].MustWriteFile("other", "file")
+	f.WaitForObject("other", "file")
+	require.NoError(t, f.Hosts[0].Unlink("other"))
+	f.WaitUntil(func() error { return f.CompareBucket(existing) })
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForTree(e2e.Tree{"new": "file"})
 }
 
 func TestRenameDuringExportKeepsTheOldKeyUntilTheNewOneExists(t *testing.T) {
-	startMinimalCluster(t).renameDuringExport(tree{})
+	renameDuringExport(e2e.StartMinimalCluster(t), e2e.Tree{})
 }
 
 func TestRenameDuringExportKeepsTheMetadataOfTheReplacedObject(t *testing.T) {
-	f := startMinimalCluster(t)
-	f.putObjectWithUserMetadata("new", "object", map[string]string{"claim": "4711"})
-	f.renameDuringExport(tree{"new": "object"})
-	require.Equal(t, "4711", f.headObject("new").Metadata["claim"])
+	f := e2e.StartMinimalCluster(t)
+	f.PutObjectWithUserMetadata("new", "object", map[string]string{"claim": "4711"})
+	renameDuringExport(f, e2e.Tree{"new": "object"})
+	require.Equal(t, "4711", f.HeadObject("new").Metadata["claim"])
 }
 
 func TestHugeSparseFilesDoNotBlockTheSaveOfALargeFile(t *testing.T) {
-	f := startMinimalCluster(t)
-	f.applyToGateways(control.Rule{Action: control.Hold, Operations: []string{"UploadPart"}, KeyPrefix: f.bucket.Prefix + "huge"})
-	countUploads := f.startRequestCounter("CreateMultipartUpload")
-	f.hosts[0].runScript("truncate -s 64G huge{1,2,3,4}")
-	f.waitForFirstRequest(func() int { return countUploads() / 4 })
-	f.hosts[0].runScript("truncate -s 65M large; rm huge*")
-	f.waitForTree(tree{"large": strings.Repeat("\x00", 65<<20)})
+	f := e2e.StartMinimalCluster(t)
+	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix + "huge"})
+	countUploads := f.StartRequestCounter("CreateMultipartUpload")
+	f.Hosts[0].RunScript("truncate -s 64G huge{1,2,3,4}")
+	waitForFirstRequest(f, func() int { return countUploads() / 4 })
+	f.Hosts[0].RunScript("truncate -s 65M large; rm huge*")
+	f.WaitForTree(e2e.Tree{"large": strings.Repeat("\x00", 65<<20)})
 }

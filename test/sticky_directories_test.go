@@ -1,11 +1,15 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
 
 // The kernel checks the inode that its lookup found, and another host replaces that before the call reaches the gateway.
 func TestRacingCallsRespectTheStickyBit(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).runPython(userPrelude + `
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(userPrelude + `
 os.chmod(local, 0o1777)
 calls = {
     "target": lambda name: os.rename(name + ".own", name),

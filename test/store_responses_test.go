@@ -12,49 +12,50 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // The proxy repeats the key's control character as a character reference, which XML 1.0 forbids.
 func TestLargeFileWithAControlCharacterIsExported(t *testing.T) {
 	const name = "scan\x01"
-	f, proxy := startProxiedCluster(t)
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
-		if !isRequestTo(request, http.MethodPost, name) {
-			proxy.store.ServeHTTP(writer, request)
+	f, proxy := e2e.StartProxiedCluster(t)
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if !e2e.IsRequestTo(request, http.MethodPost, name) {
+			proxy.Store.ServeHTTP(writer, request)
 			return
 		}
 		response := httptest.NewRecorder()
-		proxy.store.ServeHTTP(response, request)
+		proxy.Store.ServeHTTP(response, request)
 		maps.Copy(writer.Header(), response.Header())
 		writer.Header().Del("Content-Length")
 		writer.WriteHeader(response.Code)
 		_, _ = writer.Write(bytes.Replace(response.Body.Bytes(), []byte("</Key>"), []byte("&#x1;</Key>"), 1))
 	})
-	body := generateContent(1, 9<<20)
-	f.hosts[0].writeFile(name, body)
-	f.waitForObject(name, body)
+	body := e2e.GenerateContent(1, 9<<20)
+	f.Hosts[0].MustWriteFile(name, body)
+	f.WaitForObject(name, body)
 }
 
 // The proxy reports the name of a remote tier as the storage class, and refuses that name in a write.
 func TestEditOfATieredObjectIsExported(t *testing.T) {
-	f, proxy := startProxiedCluster(t)
-	large := generateContent(1, 9<<20)
-	f.importObject("small", "body")
-	f.importObject("large", large)
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+	f, proxy := e2e.StartProxiedCluster(t)
+	large := e2e.GenerateContent(1, 9<<20)
+	f.ImportObject("small", "body")
+	f.ImportObject("large", large)
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Header.Get("X-Amz-Storage-Class") != "" {
-			writeStoreError(writer, http.StatusBadRequest, "InvalidStorageClass")
+			e2e.WriteStoreError(writer, http.StatusBadRequest, "InvalidStorageClass")
 			return
 		}
-		proxy.store.ServeHTTP(&headerEditor{writer, func(header http.Header) { header.Set("X-Amz-Storage-Class", "WARM-TIER") }}, request)
+		proxy.Store.ServeHTTP(&headerEditor{writer, func(header http.Header) { header.Set("X-Amz-Storage-Class", "WARM-TIER") }}, request)
 	})
-	f.hosts[0].runScript("printf ' edit' >> small; printf ' edit' >> large")
-	f.waitForTree(tree{"small": "body edit", "large": large + " edit"})
+	f.Hosts[0].RunScript("printf ' edit' >> small; printf ' edit' >> large")
+	f.WaitForTree(e2e.Tree{"small": "body edit", "large": large + " edit"})
 }
 
 func TestPolicyMayRequireConditionalDeletesOutsideTheReservedPrefix(t *testing.T) {
-	f, proxy := startProxiedCluster(t, "--queue-url=")
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+	f, proxy := e2e.StartProxiedCluster(t, "--queue-url=")
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		isUnconditional := request.Method == http.MethodDelete && request.Header.Get("If-Match") == ""
 		if request.URL.Query().Has("delete") {
 			body, _ := io.ReadAll(request.Body)
@@ -62,14 +63,14 @@ func TestPolicyMayRequireConditionalDeletesOutsideTheReservedPrefix(t *testing.T
 			isUnconditional = bytes.Count(body, []byte("<ETag>")) < bytes.Count(body, []byte("<Key>"))
 		}
 		if isUnconditional && !strings.Contains(request.URL.Path, bucket.ReservedPrefix) {
-			writeStoreError(writer, http.StatusForbidden, "AccessDenied")
+			e2e.WriteStoreError(writer, http.StatusForbidden, "AccessDenied")
 			return
 		}
-		proxy.store.ServeHTTP(writer, request)
+		proxy.Store.ServeHTTP(writer, request)
 	})
-	f.restartFirstGateway()
-	f.importObject("removed", "body")
-	f.importObject("old/doc", "body")
-	f.hosts[0].runScript("rm removed; mv old new")
-	require.NoError(t, f.syncAndCompare(tree{"new/doc": "body"}))
+	f.RestartFirstGateway()
+	f.ImportObject("removed", "body")
+	f.ImportObject("old/doc", "body")
+	f.Hosts[0].RunScript("rm removed; mv old new")
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"new/doc": "body"}))
 }

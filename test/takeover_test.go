@@ -10,67 +10,59 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
-func startTakeoverCluster(t *testing.T) *fixture {
-	return startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+func startTakeoverCluster(t *testing.T) *e2e.Fixture {
+	return e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
 }
 
-// takeOver replaces the process of host 0.
-func (f *fixture) takeOver(extraArguments ...string) {
-	f.t.Helper()
-	previousID := f.cluster.Hosts[0].PID()
-	require.NoError(f.t, f.cluster.Hosts[0].TakeOver(f.t.Context(), extraArguments...))
-	require.ErrorIs(f.t, syscall.Kill(previousID, 0), syscall.ESRCH)
-}
-
-func (f *fixture) requireLocked(path string) {
-	f.t.Helper()
-	file := f.hosts[1].openFile(path, os.O_RDONLY)
-	require.ErrorIs(f.t, file.Lock(fileagent.Lock{Kind: fileagent.Flock, IsNonBlocking: true}), syscall.EAGAIN)
-	require.NoError(f.t, file.Close())
+func requireLocked(f *e2e.Fixture, path string) {
+	f.T.Helper()
+	file := f.Hosts[1].OpenFile(path, os.O_RDONLY)
+	require.ErrorIs(f.T, file.Lock(fileagent.Lock{Kind: fileagent.Flock, IsNonBlocking: true}), syscall.EAGAIN)
+	require.NoError(f.T, file.Close())
 }
 
 func TestTakeoverKeepsDescriptorsWritesAndLocks(t *testing.T) {
 	f := startTakeoverCluster(t)
-	host, large := f.hosts[0], generateContent(1, 9<<20)
-	f.hosts[1].runScript("printf first > snapshot; printf old > edited; printf gone > removed; printf 0 > log")
-	snapshot, removed := host.openFile("snapshot", os.O_RDONLY), host.openFile("removed", os.O_RDONLY)
-	f.hosts[1].writeFile("snapshot", "second")
+	host, large := f.Hosts[0], e2e.GenerateContent(1, 9<<20)
+	f.Hosts[1].RunScript("printf first > snapshot; printf old > edited; printf gone > removed; printf 0 > log")
+	snapshot, removed := host.OpenFile("snapshot", os.O_RDONLY), host.OpenFile("removed", os.O_RDONLY)
+	f.Hosts[1].MustWriteFile("snapshot", "second")
 	require.NoError(t, host.Unlink("removed"))
-	edited := host.openFile("edited", os.O_RDWR)
-	require.NoError(t, errors.Join(edited.Lock(exclusiveFlock), edited.WriteRange(0, []byte("n"))))
-	created := host.startWrite("created", os.O_WRONLY|os.O_CREATE|os.O_EXCL, large)
-	preview := f.startProcess(0).openFile("created", os.O_RDONLY)
-	log := host.startWrite("log", os.O_WRONLY|os.O_APPEND, "1")
+	edited := host.OpenFile("edited", os.O_RDWR)
+	require.NoError(t, errors.Join(edited.Lock(e2e.ExclusiveFlock), edited.WriteRange(0, []byte("n"))))
+	created := host.StartWrite("created", os.O_WRONLY|os.O_CREATE|os.O_EXCL, large)
+	preview := f.StartProcess(0).OpenFile("created", os.O_RDONLY)
+	log := host.StartWrite("log", os.O_WRONLY|os.O_APPEND, "1")
 
-	f.takeOver()
-	f.takeOver("--cache-size=8MiB")
+	f.TakeOver()
+	f.TakeOver("--cache-size=8MiB")
 
-	f.waitForOutput(f.hosts[1], "cat log", "01") // The timer of an append needs no further call.
-	f.hosts[1].requireContent("edited", "old")
-	f.requireLocked("edited")
-	requireHandleContent(t, snapshot, "first")
-	requireHandleContent(t, removed, "gone")
+	f.WaitForOutput(f.Hosts[1], "cat log", "01") // The timer of an append needs no further call.
+	f.Hosts[1].RequireContent("edited", "old")
+	requireLocked(f, "edited")
+	e2e.RequireHandleContent(t, snapshot, "first")
+	e2e.RequireHandleContent(t, removed, "gone")
 	require.NoError(t, errors.Join(edited.WriteRange(1, []byte("ew")), created.WriteAll([]byte("end"))))
-	requireHandleContent(t, preview, large+"end")
+	e2e.RequireHandleContent(t, preview, large+"end")
 	require.NoError(t, errors.Join(log.WriteAll([]byte("2")), edited.Close(), created.Close(), log.Close()))
-	require.NoError(t, f.hosts[1].openFile("edited", os.O_RDONLY).Lock(exclusiveFlock))
-	f.waitForTree(tree{"snapshot": "second", "edited": "new", "created": large + "end", "log": "012"})
+	require.NoError(t, f.Hosts[1].OpenFile("edited", os.O_RDONLY).Lock(e2e.ExclusiveFlock))
+	f.WaitForTree(e2e.Tree{"snapshot": "second", "edited": "new", "created": large + "end", "log": "012"})
 }
 
 func TestTakeoverKeepsMappingsDirectoriesAndListings(t *testing.T) {
 	f := startTakeoverCluster(t)
-	f.hosts[0].runScript("mkdir work; cd work; printf old > mapped; mkdir many; touch many/{1..300}")
-	script := f.startSuspendedScript("cd work; " + formatPython(`
+	f.Hosts[0].RunScript("mkdir work; cd work; printf old > mapped; mkdir many; touch many/{1..300}")
+	script := f.StartSuspendedScript("cd work; " + e2e.FormatPython(`
 mapping = mmap.mmap(os.open("mapped", os.O_RDWR), 0)
 mapping[0:1] = b"n"
 number, listing = os.stat("mapped").st_ino, os.scandir("many")
@@ -82,118 +74,118 @@ names += [entry.name for entry in listing]
 assert sorted(map(int, names)) == list(range(1, 301)), names
 assert os.stat("mapped").st_ino == number
 open("relative", "w").write("written")`))
-	f.takeOver()
-	f.hosts[1].runScript("mv work moved")
-	require.NoError(t, script.finishScript())
-	f.hosts[1].requireContent("moved/mapped", "new")
-	f.hosts[1].requireContent("moved/relative", "written")
+	f.TakeOver()
+	f.Hosts[1].RunScript("mv work moved")
+	require.NoError(t, script.FinishScript())
+	f.Hosts[1].RequireContent("moved/mapped", "new")
+	f.Hosts[1].RequireContent("moved/relative", "written")
 }
 
 func TestTakeoverKeepsTheOrderOfBlockedLockRequests(t *testing.T) {
 	f := startTakeoverCluster(t)
-	f.hosts[1].runScript("touch doc")
-	holder := f.hosts[1].openFile("doc", os.O_RDWR)
-	require.NoError(t, holder.Lock(exclusiveFlock))
+	f.Hosts[1].RunScript("touch doc")
+	holder := f.Hosts[1].OpenFile("doc", os.O_RDWR)
+	require.NoError(t, holder.Lock(e2e.ExclusiveFlock))
 	var scripts sync.WaitGroup
 	for index, host := range []int{0, 1, 0, 1} {
 		scripts.Go(func() {
-			_, err := f.hosts[host].tryScript(fmt.Sprintf("flock doc sh -c 'printf %d >> order'", index))
+			_, err := f.Hosts[host].TryScript(fmt.Sprintf("flock doc sh -c 'printf %d >> order'", index))
 			if err != nil {
 				t.Error(err)
 			}
 		})
-		f.waitForLockWaiters(index + 1)
+		f.WaitForLockWaiters(index + 1)
 	}
-	interrupted := exec.Command("flock", filepath.Join(f.hosts[0].directory, "doc"), "true")
+	interrupted := exec.Command("flock", filepath.Join(f.Hosts[0].Directory, "doc"), "true")
 	require.NoError(t, interrupted.Start())
-	f.waitForLockWaiters(5)
+	f.WaitForLockWaiters(5)
 
-	f.takeOver()
-	f.takeOver()
+	f.TakeOver()
+	f.TakeOver()
 
 	require.NoError(t, interrupted.Process.Signal(syscall.SIGTERM))
 	require.Error(t, interrupted.Wait())
-	f.waitForLockWaiters(4)
+	f.WaitForLockWaiters(4)
 	require.NoError(t, holder.Close())
 	scripts.Wait()
-	f.hosts[0].requireContent("order", "0123")
-	require.NoError(t, f.hosts[1].openFile("doc", os.O_RDWR).Lock(exclusiveFlock))
+	f.Hosts[0].RequireContent("order", "0123")
+	require.NoError(t, f.Hosts[1].OpenFile("doc", os.O_RDWR).Lock(e2e.ExclusiveFlock))
 }
 
 func TestTakeoverKeepsFencing(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: []string{"--lease=4s"}})
-	_, secondDirectory := f.addSecondMount()
-	holder := f.startProcess(0)
-	holder.writeFile("doc", "old")
-	locked := holder.openFile("doc", os.O_RDWR)
-	require.NoError(t, errors.Join(locked.Lock(exclusiveFlock), locked.WriteRange(0, []byte("BAD"))))
-	f.takeOver()
-	holder.writeFile(filepath.Join(secondDirectory, "other"), "allowed")
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: []string{"--lease=4s"}})
+	_, secondDirectory := f.AddSecondMount()
+	holder := f.StartProcess(0)
+	holder.MustWriteFile("doc", "old")
+	locked := holder.OpenFile("doc", os.O_RDWR)
+	require.NoError(t, errors.Join(locked.Lock(e2e.ExclusiveFlock), locked.WriteRange(0, []byte("BAD"))))
+	f.TakeOver()
+	holder.MustWriteFile(filepath.Join(secondDirectory, "other"), "allowed")
 
-	f.cluster.Hosts[0].Pause()
-	f.hosts[1].runScript("flock doc true")
-	f.cluster.Hosts[0].Resume()
+	f.Cluster.Hosts[0].Pause()
+	f.Hosts[1].RunScript("flock doc true")
+	f.Cluster.Hosts[0].Resume()
 	require.ErrorIs(t, locked.Sync(), syscall.EIO)
-	f.hosts[0].writeFile("bystander", "new lease")
-	f.takeOver()
+	f.Hosts[0].MustWriteFile("bystander", "new lease")
+	f.TakeOver()
 
 	require.ErrorIs(t, locked.Sync(), syscall.EIO)
 	require.ErrorIs(t, holder.Unlink("bystander"), syscall.EIO)
 	require.ErrorIs(t, holder.Unlink(filepath.Join(secondDirectory, "other")), syscall.EIO)
 	require.ErrorIs(t, locked.Close(), syscall.EIO)
-	f.waitUntil(func() error { return holder.Unlink("bystander") })
-	f.waitForTree(tree{"doc": "old", "other": "allowed"})
+	f.WaitUntil(func() error { return holder.Unlink("bystander") })
+	f.WaitForTree(e2e.Tree{"doc": "old", "other": "allowed"})
 }
 
 func TestTakeoverKeepsWhatAProcessHasRead(t *testing.T) {
 	f := startTakeoverCluster(t)
-	f.importObject("doc", "first")
-	editor := f.startProcess(0)
-	editor.requireContent("doc", "first")
-	f.takeOver()
-	f.putObject("doc", "second")
-	f.waitForOutput(f.hosts[1], "cat doc", "second")
-	editor.writeFile("doc", "edit of first")
-	f.waitForTree(tree{"doc": "edit of first", "doc.conflict": "second"})
+	f.ImportObject("doc", "first")
+	editor := f.StartProcess(0)
+	editor.RequireContent("doc", "first")
+	f.TakeOver()
+	f.PutObject("doc", "second")
+	f.WaitForOutput(f.Hosts[1], "cat doc", "second")
+	editor.MustWriteFile("doc", "edit of first")
+	f.WaitForTree(e2e.Tree{"doc": "edit of first", "doc.conflict": "second"})
 }
 
 func TestWriterThatIsKilledAfterATakeoverPublishesNothing(t *testing.T) {
 	f := startTakeoverCluster(t)
-	f.hosts[0].writeFile("doc", "old")
-	writer := f.startProcess(0)
-	require.NoError(t, writer.openFile("doc", os.O_RDWR).StoreMapped([]byte("BAD")))
-	f.takeOver()
+	f.Hosts[0].MustWriteFile("doc", "old")
+	writer := f.StartProcess(0)
+	require.NoError(t, writer.OpenFile("doc", os.O_RDWR).StoreMapped([]byte("BAD")))
+	f.TakeOver()
 	require.NoError(t, writer.Kill())
-	f.waitForTree(tree{"doc": "old", "doc.conflict": "BAD"})
+	f.WaitForTree(e2e.Tree{"doc": "old", "doc.conflict": "BAD"})
 }
 
 func TestRefusedTakeoverLeavesTheMountRunning(t *testing.T) {
 	f := startTakeoverCluster(t)
-	mount := f.cluster.Hosts[0]
-	unsaved, processID := f.hosts[0].startWrite("doc", os.O_WRONLY|os.O_CREATE, "unsaved"), mount.PID()
+	mount := f.Cluster.Hosts[0]
+	unsaved, processID := f.Hosts[0].StartWrite("doc", os.O_WRONLY|os.O_CREATE, "unsaved"), mount.PID()
 	for expected, arguments := range map[string][]string{
 		`--shared-opens is "true", and "false" in the running mount`: {"--shared-opens"},
 		`--subdirectory is "other", and "" in the running mount`:     {"--subdirectory=other"},
-		`the certificate's name is "h1", and "h0"`:                   {"--tls-dir", f.cluster.Hosts[1].TLSDirectory},
+		`the certificate's name is "h1", and "h0"`:                   {"--tls-dir", f.Cluster.Hosts[1].TLSDirectory},
 		"expected standard or strict":                                {"--consistency=eventual"},
 	} {
 		require.ErrorContains(t, mount.TakeOver(t.Context(), arguments...), expected)
 	}
-	output, err := exec.Command(f.cluster.Config.Binary, "mount", "--takeover", t.TempDir(),
-		"--gateways", f.cluster.Gateways[0].Address, "--tls-dir", mount.TLSDirectory).CombinedOutput()
+	output, err := exec.Command(f.Cluster.Config.Binary, "mount", "--takeover", t.TempDir(),
+		"--gateways", f.Cluster.Gateways[0].Address, "--tls-dir", mount.TLSDirectory).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "is not a duplexfs mount")
 
 	require.Equal(t, processID, mount.PID())
 	require.NoError(t, unsaved.Close())
-	f.waitForTree(tree{"doc": "unsaved"})
+	f.WaitForTree(e2e.Tree{"doc": "unsaved"})
 }
 
 func TestSuccessorDoesNotUseTheMountThatItTakesOver(t *testing.T) {
 	f := startTakeoverCluster(t)
-	mount, wrapperPath := f.cluster.Hosts[0], filepath.Join(t.TempDir(), "wrapper")
+	mount, wrapperPath := f.Cluster.Hosts[0], filepath.Join(t.TempDir(), "wrapper")
 	startAfter := func(script string) error {
-		content := fmt.Sprintf("#!/bin/bash\nd=%s; %s; exec %s \"$@\"\n", f.hosts[0].directory, script, f.cluster.Config.Binary)
+		content := fmt.Sprintf("#!/bin/bash\nd=%s; %s; exec %s \"$@\"\n", f.Hosts[0].Directory, script, f.Cluster.Config.Binary)
 		// A fork of this process that held the file open for writing would make its execution fail.
 		require.NoError(t, exec.Command("bash", "-c", `printf %s "$1" > $0; chmod +x $0`, wrapperPath, content).Run())
 		mount.Binary = wrapperPath
@@ -202,22 +194,22 @@ func TestSuccessorDoesNotUseTheMountThatItTakesOver(t *testing.T) {
 	require.ErrorContains(t, startAfter("cd $d"), "the working directory must not be on the mount")
 	require.ErrorContains(t, startAfter("exec > $d/output"), "standard output must not be on the mount")
 	require.NoError(t, startAfter("exec 9> $d/doc; flock 9"))
-	f.hosts[1].runScript("flock doc true")
-	f.hosts[0].writeFile("doc", "content")
+	f.Hosts[1].RunScript("flock doc true")
+	f.Hosts[0].MustWriteFile("doc", "content")
 }
 
 func TestOtherUserCannotTakeOver(t *testing.T) {
-	skipUnlessRoot(t)
+	e2e.SkipUnlessRoot(t)
 	f := startTakeoverCluster(t)
 	table, err := os.ReadFile("/proc/net/unix")
 	require.NoError(t, err)
-	stat, err := f.hosts[0].Stat(".")
+	stat, err := f.Hosts[0].Stat(".")
 	require.NoError(t, err)
 	_, suffix, isFound := strings.Cut(string(table), fmt.Sprintf("@duplexfs-takeover-%d-", stat.Dev))
 	require.True(t, isFound)
 	address := fmt.Sprintf("duplexfs-takeover-%d-%s", stat.Dev, strings.Fields(suffix)[0])
 	readOffer := func(user int) string {
-		return f.hosts[0].runScript(formatPython(fmt.Sprintf(`
+		return f.Hosts[0].RunScript(e2e.FormatPython(fmt.Sprintf(`
 os.setuid(%d)
 connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
 connection.connect("\0%s")
@@ -229,17 +221,17 @@ print(connection.recv(65536).decode())`, user, address)))
 
 func TestTakeoverWaitsForARunningCall(t *testing.T) {
 	f := startTakeoverCluster(t)
-	mount := f.cluster.Hosts[0]
-	f.takeOver("--consistency=strict")
-	saved := f.hosts[0].startWrite("doc", os.O_WRONLY|os.O_CREATE, "content")
-	release, result := f.holdExports(""), make(chan error, 1)
+	mount := f.Cluster.Hosts[0]
+	f.TakeOver("--consistency=strict")
+	saved := f.Hosts[0].StartWrite("doc", os.O_WRONLY|os.O_CREATE, "content")
+	release, result := f.HoldExports(""), make(chan error, 1)
 	go func() { result <- saved.Close() }()
-	f.waitForHeldRequests(true)
+	f.WaitForHeldRequests(true)
 	require.ErrorContains(t, mount.TakeOver(t.Context(), "--timeout=3s"), "the mount was busy at each attempt")
 	release()
-	f.takeOver()
+	f.TakeOver()
 	require.NoError(t, <-result)
-	f.waitForTree(tree{"doc": "content"})
+	f.WaitForTree(e2e.Tree{"doc": "content"})
 }
 
 func TestTakeoverThatIsKilledLosesNoSavedByte(t *testing.T) {
@@ -253,22 +245,22 @@ func TestTakeoverThatIsKilledLosesNoSavedByte(t *testing.T) {
 		failpoint.TakeoverAccepted:  {},
 	} {
 		t.Run(string(step), func(t *testing.T) {
-			f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: []string{"--lease=4s"}})
-			mount := f.cluster.Hosts[0]
+			f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: []string{"--lease=4s"}})
+			mount := f.Cluster.Hosts[0]
 			mount.Binary, mount.Env = binary, []string{"DUPLEXFS_FAILPOINT=" + string(step)}
 			if expected.isPredecessorKilled {
-				f.takeOver()
+				f.TakeOver()
 				mount.Env = nil
 			}
-			file := f.hosts[0].startWrite("doc", os.O_RDWR|os.O_CREATE, "saved")
-			require.NoError(t, errors.Join(file.Lock(exclusiveFlock), file.Sync(), file.WriteAll([]byte(", unsaved"))))
+			file := f.Hosts[0].StartWrite("doc", os.O_RDWR|os.O_CREATE, "saved")
+			require.NoError(t, errors.Join(file.Lock(e2e.ExclusiveFlock), file.Sync(), file.WriteAll([]byte(", unsaved"))))
 
 			err := mount.TakeOver(t.Context())
 			require.Equal(t, expected.isReplaced, err == nil, "%v", err)
 
 			content := "saved"
 			if expected.survives {
-				f.requireLocked("doc")
+				requireLocked(f, "doc")
 				require.NoError(t, file.Close())
 				content += ", unsaved"
 			} else {
@@ -276,57 +268,19 @@ func TestTakeoverThatIsKilledLosesNoSavedByte(t *testing.T) {
 				require.ErrorIs(t, file.Sync(), syscall.ENOTCONN)
 				mount.Env = nil
 				require.NoError(t, mount.Restart(t.Context()))
-				f.hosts[0] = f.startProcess(0)
+				f.Hosts[0] = f.StartProcess(0)
 			}
-			f.hosts[1].runScript("flock doc true")
-			f.waitForTree(tree{"doc": content})
+			f.Hosts[1].RunScript("flock doc true")
+			f.WaitForTree(e2e.Tree{"doc": content})
 		})
 	}
 }
 
-// runProgramsDuring calls action while three programs on host 0 and one on host 1 lock, edit, append and rename through
-// descriptors that they keep open. It requires that none gets an error, and that no change is lost.
-func (f *fixture) runProgramsDuring(action func()) {
-	f.hosts[0].runScript("printf %08d 0 > counter; touch log")
-	stopPath := filepath.Join(f.t.TempDir(), "stop")
-	program := formatPython(fmt.Sprintf(`
-counter, log, count = os.open("counter", os.O_RDWR), os.open("log", os.O_WRONLY | os.O_APPEND), 0
-while not os.path.exists("%s"):
-    fcntl.flock(counter, fcntl.LOCK_EX)
-    os.pwrite(counter, b"%%08d" %% (int(os.pread(counter, 8, 0)) + 1), 0)
-    fcntl.flock(counter, fcntl.LOCK_UN)
-    os.write(log, b"x")
-    name, count = "doc%%d" %% os.getpid(), count + 1
-    with open(name + ".tmp", "w") as file: file.write(str(count))
-    os.rename(name + ".tmp", name)
-    assert open(name).read() == str(count)
-    time.sleep(0.005)
-os.close(log)
-print(count)`, stopPath))
-	var programs sync.WaitGroup
-	outputs, errs := make([]string, 4), make([]error, 4)
-	for index := range outputs {
-		host := f.startProcess(index / 3)
-		host.scriptTimeout = 10 * time.Minute
-		programs.Go(func() { outputs[index], errs[index] = host.tryScript(program) })
-	}
-	f.waitForOutput(f.hosts[1], "ls | grep -c '^doc[0-9]*$'", "4")
-	action()
-	require.NoError(f.t, os.WriteFile(stopPath, nil, 0o600))
-	programs.Wait()
-	require.NoError(f.t, errors.Join(errs...))
-	total := f.hosts[1].runScript("echo $((" + strings.Join(outputs, "+") + "))")
-	require.Equal(f.t, total, f.hosts[1].runScript("echo $((10#$(cat counter)))"))
-	require.Equal(f.t, total, f.hosts[1].runScript("wc -c < log"))
-	f.waitForObject("counter", fmt.Sprintf("%08s", total))
-	require.NotContains(f.t, f.hosts[1].runScript("ls"), "conflict")
-}
-
 func TestProgramsSeeNoErrorDuringRepeatedTakeovers(t *testing.T) {
 	f := startTakeoverCluster(t)
-	f.runProgramsDuring(func() {
+	f.RunProgramsDuring(func() {
 		for range 20 {
-			f.takeOver()
+			f.TakeOver()
 		}
 	})
 }

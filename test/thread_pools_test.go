@@ -2,25 +2,27 @@ package test
 
 import (
 	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestWriteAfterStaleReadInAnotherThreadKeepsBothUpdates(t *testing.T) {
 	for name, variant := range map[string]struct {
 		calls    string
-		expected tree
+		expected e2e.Tree
 	}{
-		"overwritten":   {`read_in_pool(); os.pwrite(data, b"L", 0)`, tree{"data": "Rbc", "data.conflict": "Lbc"}},
-		"after-fstat":   {`read_in_pool(); os.fstat(data); os.pwrite(data, b"L", 0)`, tree{"data": "Rbc", "data.conflict": "Lbc"}},
-		"truncated":     {`read_in_pool(); os.ftruncate(data, 0); os.pwrite(data, b"L", 0)`, tree{"data": "Rbc", "data.conflict": "L"}},
-		"old-size":      {`run_threads(lambda: os.lseek(data, 0, os.SEEK_END)); os.write(data, b"L")`, tree{"data": "Rbc", "data.conflict": "RbL"}},
-		"read-again":    {`read_in_pool(); os.pread(data, 1, 0); os.pwrite(data, b"L", 0)`, tree{"data": "Lbc"}},
-		"reopened":      {`read_file(f"/proc/self/fd/{data}"); os.pwrite(data, b"L", 2)`, tree{"data": "RbL"}},
-		"fstat-in-pool": {`run_threads(lambda: os.fstat(data)); os.pwrite(data, b"L", 2)`, tree{"data": "Rbc", "data.conflict": "RbL"}},
-		"current-byte":  {`read_in_pool(); os.pwrite(data, b"L", 1)`, tree{"data": "RLc"}},
+		"overwritten":   {`read_in_pool(); os.pwrite(data, b"L", 0)`, e2e.Tree{"data": "Rbc", "data.conflict": "Lbc"}},
+		"after-fstat":   {`read_in_pool(); os.fstat(data); os.pwrite(data, b"L", 0)`, e2e.Tree{"data": "Rbc", "data.conflict": "Lbc"}},
+		"truncated":     {`read_in_pool(); os.ftruncate(data, 0); os.pwrite(data, b"L", 0)`, e2e.Tree{"data": "Rbc", "data.conflict": "L"}},
+		"old-size":      {`run_threads(lambda: os.lseek(data, 0, os.SEEK_END)); os.write(data, b"L")`, e2e.Tree{"data": "Rbc", "data.conflict": "RbL"}},
+		"read-again":    {`read_in_pool(); os.pread(data, 1, 0); os.pwrite(data, b"L", 0)`, e2e.Tree{"data": "Lbc"}},
+		"reopened":      {`read_file(f"/proc/self/fd/{data}"); os.pwrite(data, b"L", 2)`, e2e.Tree{"data": "RbL"}},
+		"fstat-in-pool": {`run_threads(lambda: os.fstat(data)); os.pwrite(data, b"L", 2)`, e2e.Tree{"data": "Rbc", "data.conflict": "RbL"}},
+		"current-byte":  {`read_in_pool(); os.pwrite(data, b"L", 1)`, e2e.Tree{"data": "RLc"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := useSharedCluster(t)
-			f.runPython(`
+			f := e2e.UseSharedCluster(t)
+			f.RunPython(`
 def read_in_pool():
     run_threads(lambda: require_equal(os.pread(data, 2, 0), b"ab"))
 
@@ -29,15 +31,15 @@ lock, data = os.open(local + "lock", os.O_RDWR | os.O_CREAT), os.open(local + "d
 write_file(remote + "data", b"Rbc", 0)
 fcntl.flock(lock, fcntl.LOCK_EX)
 ` + variant.calls + `
-` + formatEditSave("fcntl.flock(lock, fcntl.LOCK_UN)", variant.expected) + `
+` + e2e.FormatEditSave("fcntl.flock(lock, fcntl.LOCK_UN)", variant.expected) + `
 os.unlink(local + "lock")`)
-			f.waitForTree(variant.expected)
+			f.WaitForTree(variant.expected)
 		})
 	}
 }
 
 func TestThreadsThatShareADescriptorMergeTheirLockedRecords(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 import struct
 THREAD_COUNT, MAX_ITERATION_COUNT = 4, 150
 def increment_record(directory, table, record, counts):

@@ -12,18 +12,19 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // saveFilesUntil saves new files from several processes as fast as the mount permits, and returns their number.
-func (f *fixture) saveFilesUntil(directory string, deadline time.Time) (fileCount int) {
+func saveFilesUntil(f *e2e.Fixture, directory string, deadline time.Time) (fileCount int) {
 	var writers sync.WaitGroup
 	counts := make([]int, 4)
 	for writer := range counts {
-		host := f.startProcess(0)
+		host := f.StartProcess(0)
 		writers.Go(func() {
 			for ; time.Now().Before(deadline); counts[writer]++ {
 				path := fmt.Sprintf("%s/%d-%d", directory, writer, counts[writer])
-				assert.NoError(f.t, host.WriteFile(path, []byte("x")))
+				assert.NoError(f.T, host.WriteFile(path, []byte("x")))
 				time.Sleep(20 * time.Millisecond)
 			}
 		})
@@ -35,13 +36,13 @@ func (f *fixture) saveFilesUntil(directory string, deadline time.Time) (fileCoun
 	return fileCount
 }
 
-func (f *fixture) waitForObjectCount(prefix string, expectedCount int) {
-	f.t.Helper()
-	f.waitUntil(func() error {
+func waitForObjectCount(f *e2e.Fixture, prefix string, expectedCount int) {
+	f.T.Helper()
+	f.WaitUntil(func() error {
 		objectCount := -1 // The marker of the directory is no file.
-		query := &s3.ListObjectsV2Input{Bucket: f.bucket.Bucket, Prefix: f.bucket.GetFullKey(prefix)}
-		for pages := s3.NewListObjectsV2Paginator(f.bucket.SDK, query); pages.HasMorePages(); {
-			page, err := pages.NextPage(f.t.Context())
+		query := &s3.ListObjectsV2Input{Bucket: f.Bucket.Bucket, Prefix: f.Bucket.GetFullKey(prefix)}
+		for pages := s3.NewListObjectsV2Paginator(f.Bucket.SDK, query); pages.HasMorePages(); {
+			page, err := pages.NextPage(f.T.Context())
 			if err != nil {
 				return err
 			}
@@ -56,25 +57,25 @@ func (f *fixture) waitForObjectCount(prefix string, expectedCount int) {
 
 func TestSavesSlowToTheRateOfAThrottlingStore(t *testing.T) {
 	const storeRate, loadDuration = 20, 20 * time.Second
-	f := startMinimalCluster(t)
-	require.NoError(t, f.hosts[0].Mkdir("claims"))
-	f.runTool("sync", f.directory)
-	f.setStoreFaults(control.Faults{PrefixWriteRate: storeRate})
-	countPuts := f.startRequestCounter("PutObject")
+	f := e2e.StartMinimalCluster(t)
+	require.NoError(t, f.Hosts[0].Mkdir("claims"))
+	f.RunTool("sync", f.Directory)
+	f.SetStoreFaults(control.Faults{PrefixWriteRate: storeRate})
+	countPuts := f.StartRequestCounter("PutObject")
 
-	fileCount := f.saveFilesUntil("claims", time.Now().Add(loadDuration))
-	f.waitForObjectCount("claims/", fileCount)
+	fileCount := saveFilesUntil(f, "claims", time.Now().Add(loadDuration))
+	waitForObjectCount(f, "claims/", fileCount)
 	t.Logf("%d PUT requests exported %d files", countPuts(), fileCount)
 	require.Less(t, countPuts(), 3*fileCount, "retries leave no requests to object clients")
 }
 
 func TestThrottledPrefixBlocksOnlyItsOwnSaves(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
-	f.hosts[0].runScript("mkdir throttled other")
-	f.runTool("sync", f.directory)
-	host := f.addHostWithShortTimeout()
-	f.applyToGateways(control.Rule{
-		Action: control.Throttle, Operations: writeOperations, KeyPrefix: f.bucket.Prefix + "throttled/",
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[0].RunScript("mkdir throttled other")
+	f.RunTool("sync", f.Directory)
+	host := f.AddHostWithShortTimeout()
+	f.ApplyToGateways(control.Rule{
+		Action: control.Throttle, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix + "throttled/",
 	})
 	savedCount := 0
 	for ; host.WriteFile(fmt.Sprint("throttled/", savedCount), []byte("x")) == nil; savedCount++ {
@@ -82,10 +83,10 @@ func TestThrottledPrefixBlocksOnlyItsOwnSaves(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 
-	f.hosts[0].runScript("for index in $(seq 200); do echo > other/$index; done")
-	f.waitForObjectCount("other/", 200)
-	f.setStoreFaults(control.Faults{})
+	f.Hosts[0].RunScript("for index in $(seq 200); do echo > other/$index; done")
+	waitForObjectCount(f, "other/", 200)
+	f.SetStoreFaults(control.Faults{})
 	for index := range savedCount {
-		f.waitForObject(fmt.Sprint("throttled/", index), "x")
+		f.WaitForObject(fmt.Sprint("throttled/", index), "x")
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestSynchronousWriteOfSeveralRequestsIsSavedOnce(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).runPython(`
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(`
 def check_revisions():
     while not is_finished[0]:
         with open(remote + "doc", "rb") as file:
@@ -29,8 +31,8 @@ join_processes([reader])`)
 }
 
 func TestWriteWithNoAppendFlagKeepsItsOffset(t *testing.T) {
-	skipUnlessRoot(t)
-	useSharedCluster(t).runPython(`
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(`
 RWF_NOAPPEND = 0x20
 write_file(local + "log", b"0123456789")
 descriptor, expected = os.open(local + "log", os.O_WRONLY | os.O_APPEND), b"01XX456789end"
@@ -45,8 +47,8 @@ require_equal(read_file(remote + "log"), expected)`)
 }
 
 func TestExitFromTerminationHandlerLeavesThePreviousRevision(t *testing.T) {
-	f := useSharedCluster(t)
-	f.runPython(`
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
 def overwrite_half(name, exit_status):
     os.write(os.open(local + name, os.O_WRONLY), b"BB")
     run_threads(lambda: os._exit(exit_status))
@@ -54,7 +56,7 @@ def overwrite_half(name, exit_status):
 for name, exit_status in (("terminated", 143), ("interrupted", 130), ("failed", 1)):
     write_file(local + name, b"AAAA")
     os.waitpid(start_process(overwrite_half, name, exit_status), 0)`)
-	f.waitForTree(tree{"terminated": "AAAA", "terminated.conflict": "BBAA", "interrupted": "AAAA", "interrupted.conflict": "BBAA", "failed": "BBAA"})
+	f.WaitForTree(e2e.Tree{"terminated": "AAAA", "terminated.conflict": "BBAA", "interrupted": "AAAA", "interrupted.conflict": "BBAA", "failed": "BBAA"})
 }
 
 // killedAppender truncates doc, appends to it, and is killed once a later append to another file has been published.
@@ -76,19 +78,19 @@ write_file(local + "doc", b"previous")
 `
 
 func TestAppendTimerDoesNotPublishRewriteUnderLock(t *testing.T) {
-	f := useSharedCluster(t)
-	f.runPython(killedAppender + "os.waitpid(start_process(rewrite_half, fcntl.LOCK_EX), 0)")
-	f.waitForTree(tree{"doc": "previous", "doc.conflict": "half", "log": "xx"})
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(killedAppender + "os.waitpid(start_process(rewrite_half, fcntl.LOCK_EX), 0)")
+	f.WaitForTree(e2e.Tree{"doc": "previous", "doc.conflict": "half", "log": "xx"})
 }
 
 func TestAppendTimerDoesNotPublishRewriteUnderAnotherFilesLock(t *testing.T) {
-	f := useSharedCluster(t)
-	f.runPython(killedAppender + `os.waitpid(start_process(lambda: rewrite_half(fcntl.LOCK_EX, os.open(local + "lock", os.O_RDWR | os.O_CREAT))), 0)`)
-	f.waitForTree(tree{"doc": "previous", "doc.conflict": "half", "log": "xx", "lock": ""})
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(killedAppender + `os.waitpid(start_process(lambda: rewrite_half(fcntl.LOCK_EX, os.open(local + "lock", os.O_RDWR | os.O_CREAT))), 0)`)
+	f.WaitForTree(e2e.Tree{"doc": "previous", "doc.conflict": "half", "log": "xx", "lock": ""})
 }
 
 func TestContinuedAppendsAfterTruncationArePublishedUnderAnotherFilesLock(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 write_file(local + "log", b"previous")
 fcntl.flock(os.open(local + "lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
 log = os.open(local + "log", os.O_RDWR | os.O_APPEND)
@@ -100,15 +102,15 @@ while not read_file(remote + "log").startswith(b"line"):
 }
 
 func TestAppendAfterTruncationIsPublishedWithoutUnlock(t *testing.T) {
-	f := useSharedCluster(t)
-	f.hosts[0].writeFile("pid", "previous")
-	file := f.hosts[0].openFile("pid", os.O_RDWR|os.O_APPEND)
-	require.NoError(t, errors.Join(file.Lock(exclusiveFlock), file.Truncate(0), file.WriteRange(0, []byte("current"))))
-	f.waitForObject("pid", "current")
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].MustWriteFile("pid", "previous")
+	file := f.Hosts[0].OpenFile("pid", os.O_RDWR|os.O_APPEND)
+	require.NoError(t, errors.Join(file.Lock(e2e.ExclusiveFlock), file.Truncate(0), file.WriteRange(0, []byte("current"))))
+	f.WaitForObject("pid", "current")
 }
 
 func TestAppendTimerDoesNotPublishRewriteWithoutLock(t *testing.T) {
-	f := useSharedCluster(t)
-	f.runPython(killedAppender + `os.waitpid(start_process(rewrite_half, fcntl.LOCK_UN), 0)`)
-	f.waitForTree(tree{"doc": "previous", "doc.conflict": "half", "log": "xx"})
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(killedAppender + `os.waitpid(start_process(rewrite_half, fcntl.LOCK_UN), 0)`)
+	f.WaitForTree(e2e.Tree{"doc": "previous", "doc.conflict": "half", "log": "xx"})
 }

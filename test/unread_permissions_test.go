@@ -1,67 +1,53 @@
 package test
 
 import (
-	"path"
 	"testing"
 
-	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
-	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestPutKeepsPermissionsThatNoGatewayHasRead(t *testing.T) {
-	f := startClusterWithUnlistedDirectory(t)
+	f := e2e.StartClusterWithUnlistedDirectory(t)
 	directories := []string{"unused", "in-use", "listed-before", "listed-after", "moved"}
 	for _, directory := range directories {
-		f.putObject(directory+"/other", "body")
+		f.PutObject(directory+"/other", "body")
 	}
-	f.hosts = []*process{f.startProcess(0)}
+	f.Hosts = []*e2e.Process{f.StartProcess(0)}
 	private := map[string]string{"file-owner": "1001", "file-group": "2000", "file-permissions": "0100600"}
 	expected := map[string]string{}
 	for _, directory := range directories {
 		if directory == "in-use" {
-			f.waitForOutput(f.hosts[0], "cat in-use/other", "body")
+			f.WaitForOutput(f.Hosts[0], "cat in-use/other", "body")
 		}
-		f.putObjectWithUserMetadata(directory+"/replaced", "first", private)
-		f.putObjectWithUserMetadata(directory+"/replaced", "second", map[string]string{"file-group": "3000"})
-		f.putObjectWithUserMetadata(directory+"/deleted", "first", private)
-		f.deleteObject(directory + "/deleted")
+		f.PutObjectWithUserMetadata(directory+"/replaced", "first", private)
+		f.PutObjectWithUserMetadata(directory+"/replaced", "second", map[string]string{"file-group": "3000"})
+		f.PutObjectWithUserMetadata(directory+"/deleted", "first", private)
+		f.DeleteObject(directory + "/deleted")
 		if directory == "listed-before" {
-			f.runTool("import", f.directory+"/"+directory)
+			f.RunTool("import", f.Directory+"/"+directory)
 		}
-		f.putObject(directory+"/replaced", "third")
-		f.putObject(directory+"/deleted", "second")
+		f.PutObject(directory+"/replaced", "third")
+		f.PutObject(directory+"/deleted", "second")
 		if directory == "listed-before" || directory == "listed-after" {
-			f.runTool("sync", f.directory+"/"+directory)
+			f.RunTool("sync", f.Directory+"/"+directory)
 		}
 		if directory == "moved" {
-			f.hosts[0].runScript("mv moved renamed")
+			f.Hosts[0].RunScript("mv moved renamed")
 			directory = "renamed"
-			f.waitForObject("renamed/replaced", "third")
+			f.WaitForObject("renamed/replaced", "third")
 		}
 		expected[directory+"/replaced"], expected[directory+"/deleted"] = "1001:3000 600", "0:0 644"
 	}
-	f.requirePermissions(expected)
+	f.RequirePermissions(expected)
 }
 
 func TestLongUnreadHistoryKeepsPermissions(t *testing.T) {
-	f := startClusterWithUnlistedDirectory(t)
-	f.putObjectWithUserMetadata("unused/private", "first", map[string]string{"file-owner": "1001", "file-group": "2000", "file-permissions": "0100600"})
+	f := e2e.StartClusterWithUnlistedDirectory(t)
+	f.PutObjectWithUserMetadata("unused/private", "first", map[string]string{"file-owner": "1001", "file-group": "2000", "file-permissions": "0100600"})
 	for range 70 {
-		f.putObject("unused/private", "later")
-		f.putObject("unused/plain", "later")
+		f.PutObject("unused/private", "later")
+		f.PutObject("unused/plain", "later")
 	}
-	f.hosts = []*process{f.startProcess(0)}
-	f.requirePermissions(map[string]string{"unused/private": "1001:2000 600", "unused/plain": "0:0 644"})
-}
-
-// startClusterWithUnlistedDirectory uses a bucket with a key, because in an empty one every directory is listed.
-func startClusterWithUnlistedDirectory(t *testing.T) *fixture {
-	skipOnExternalStore(t)
-	t.Parallel()
-	layer := simdata.Layer{Count: 1, SizeDivisor: 1}
-	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, BaseLayer: layer, GatewayArgs: longLease, FaultInjection: true})
-	unlisted := path.Dir(layer.GetKey(0))
-	return &fixture{t: t, cluster: cluster, directory: unlisted, bucket: s3client.New(&cluster.Info, unlisted+"/")}
+	f.Hosts = []*e2e.Process{f.StartProcess(0)}
+	f.RequirePermissions(map[string]string{"unused/private": "1001:2000 600", "unused/plain": "0:0 644"})
 }

@@ -9,27 +9,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // removalCase is a Python program that removes or replaces a file, with all that remains of it.
 type removalCase struct {
 	program  string
-	files    tree
-	retained retainedCopies
+	files    e2e.Tree
+	retained e2e.RetainedCopies
 }
 
 // runRemovalCases runs each program after prelude while the store holds its exports, so that no version has its saves.
 func runRemovalCases(t *testing.T, prelude string, cases map[string]removalCase) {
-	cluster := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: longLease}).cluster
+	cluster := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease}).Cluster
 	for name, variant := range cases {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, cluster)
-			f.runTool("sync", f.directory)
-			releaseExports := f.holdExports("")
-			f.runPython(shellPrelude + prelude + "\n" + variant.program)
+			f := e2e.NewFixture(t, cluster)
+			f.RunTool("sync", f.Directory)
+			releaseExports := f.HoldExports("")
+			f.RunPython(shellPrelude + prelude + "\n" + variant.program)
 			releaseExports()
-			f.waitForTree(variant.files)
-			f.requireRetainedCopies(variant.retained)
+			f.WaitForTree(variant.files)
+			f.RequireRetainedCopies(variant.retained)
 		})
 	}
 }
@@ -69,7 +70,7 @@ os.close(reply_pipe[1])
 `
 
 func TestRenameOverASaveThatItsSourceLacksRetainsIt(t *testing.T) {
-	old, retained := tree{"table": "old"}, retainedCopies{"table": {"new"}}
+	old, retained := e2e.Tree{"table": "old"}, e2e.RetainedCopies{"table": {"new"}}
 	runRemovalCases(t, tableWriterPrelude, map[string]removalCase{
 		"by the reader": {`write_table(); copy_table(); save_table(); replace_table()`, old, retained},
 		"by another process": {
@@ -95,27 +96,27 @@ save_table(); replace_table()`, old, retained},
 		"locked mark by the reader": {
 			`write_table(); copy_table(); save_table(); mark = os.open(local + "table", os.O_WRONLY)
 fcntl.lockf(mark, fcntl.LOCK_EX, 1); os.write(mark, b"N"); os.close(mark); replace_table()`,
-			old, retainedCopies{"table": {"New"}},
+			old, e2e.RetainedCopies{"table": {"New"}},
 		},
 		"unlink of a backup": {
 			`write_table(); copy_table(); save_table(); run_shell("mv table old; mv copy table; rm old")`,
-			old, retainedCopies{"old": {"new"}},
+			old, e2e.RetainedCopies{"old": {"new"}},
 		},
 		"read again": {
 			`write_table(); copy_table(); save_table(); copy_table(); replace_table()`,
-			tree{"table": "new"}, nil,
+			e2e.Tree{"table": "new"}, nil,
 		},
-		"read by sed": {`write_table(); save_table(); run_shell("sed -i s/new/x/ table")`, tree{"table": "x"}, nil},
+		"read by sed": {`write_table(); save_table(); run_shell("sed -i s/new/x/ table")`, e2e.Tree{"table": "x"}, nil},
 	})
 }
 
 func TestUnlinkOrTruncationOfAnUnreadSaveRetainsIt(t *testing.T) {
 	const copyBeforeSave = `write_table(); copy_table(); save_table(); `
-	old, retained := tree{"copy": "old"}, retainedCopies{"table": {"new"}}
+	old, retained := e2e.Tree{"copy": "old"}, e2e.RetainedCopies{"table": {"new"}}
 	runRemovalCases(t, tableWriterPrelude, map[string]removalCase{
 		"by the reader":       {copyBeforeSave + `unlink_table()`, old, retained},
 		"by another process":  {copyBeforeSave + `run_shell("cat table; rm table")`, old, retained},
-		"truncation":          {copyBeforeSave + `run_shell(": > table")`, tree{"copy": "old", "table": ""}, retained},
+		"truncation":          {copyBeforeSave + `run_shell(": > table")`, e2e.Tree{"copy": "old", "table": ""}, retained},
 		"save after the open": {`r = open_table(); write_table(); save_table(); unlink_table()`, old, retained},
 		"cached read after the write": {`reader = open(local + "table", "rb", 0); write_table()
 write_file(local + "copy", reader.read(3)); save_table(); unlink_table()`, old, retained},
@@ -123,13 +124,13 @@ write_file(local + "copy", reader.read(3)); save_table(); unlink_table()`, old, 
 			`write_table(); r = open_table(); save_table(); fcntl.flock(r, fcntl.LOCK_EX); run_shell("rm table")`,
 			old, retained,
 		},
-		"read again": {copyBeforeSave + `copy_table(); unlink_table()`, tree{"copy": "new"}, nil},
+		"read again": {copyBeforeSave + `copy_table(); unlink_table()`, e2e.Tree{"copy": "new"}, nil},
 		"lock after a read": {
 			`write_table(); r = open_table(); save_table(); fcntl.flock(r, fcntl.LOCK_EX); unlink_table()`,
 			old, retained,
 		},
 		"lock without a read": {`write_table(); lock = os.open(local + "table", os.O_WRONLY); save_table()
-fcntl.flock(lock, fcntl.LOCK_EX); unlink_table()`, tree{}, nil},
+fcntl.flock(lock, fcntl.LOCK_EX); unlink_table()`, e2e.Tree{}, nil},
 	})
 }
 
@@ -140,7 +141,7 @@ unlink_report = lambda: os.unlink(local + "report")
 write_file(local + "report", b"old")
 report = os.open(local + "report", os.O_WRONLY | os.O_TRUNC)
 os.write(report, b"new")`
-	old, retained := tree{"archive": "old"}, retainedCopies{"report": {"new"}}
+	old, retained := e2e.Tree{"archive": "old"}, e2e.RetainedCopies{"report": {"new"}}
 	runRemovalCases(t, prelude, map[string]removalCase{
 		"itself": {`copy_report(); unlink_report(); os.close(report)`, old, retained},
 		"child": {
@@ -149,14 +150,14 @@ os.write(report, b"new")`
 		},
 		"closed": {`copy_report(); os.close(report); unlink_report()`, old, retained},
 		"saved twice": {`copy_report(); os.fsync(report); os.write(report, b"er"); os.close(report); unlink_report()`,
-			old, retainedCopies{"report": {"newer"}}},
-		"read again": {`copy_report(); os.close(report); copy_report(); unlink_report()`, tree{"archive": "new"}, nil},
+			old, e2e.RetainedCopies{"report": {"newer"}}},
+		"read again": {`copy_report(); os.close(report); copy_report(); unlink_report()`, e2e.Tree{"archive": "new"}, nil},
 		"saved first": {
 			`os.fsync(report); copy_report(); unlink_report(); os.close(report)`,
-			tree{"archive": "new"}, nil,
+			e2e.Tree{"archive": "new"}, nil,
 		},
-		"unsaved":     {`unlink_report(); os.write(report, b"er"); os.close(report)`, tree{}, nil},
-		"saved alone": {`os.close(report); unlink_report()`, tree{}, nil},
+		"unsaved":     {`unlink_report(); os.write(report, b"er"); os.close(report)`, e2e.Tree{}, nil},
+		"saved alone": {`os.close(report); unlink_report()`, e2e.Tree{}, nil},
 	})
 }
 
@@ -169,37 +170,37 @@ def start_scan(flags=0):
 	const oldScan = `write_file(remote + "scan", b"old"); `
 	const emptyRead = `scan = start_scan(); reader = os.open(local + "scan", os.O_RDONLY)
 os.sendfile(os.memfd_create("archive"), reader, 0, 9); os.close(scan); `
-	retained := retainedCopies{"scan": {"new"}}
+	retained := e2e.RetainedCopies{"scan": {"new"}}
 	runRemovalCases(t, prelude, map[string]removalCase{
 		"new file": {`scan = start_scan(); run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`,
-			tree{"archive": ""}, retained},
+			e2e.Tree{"archive": ""}, retained},
 		"saved file": {
 			oldScan + `scan = start_scan(); run_shell("cp scan archive"); os.close(scan); run_shell("rm scan")`,
-			tree{"archive": "old"}, retained,
+			e2e.Tree{"archive": "old"}, retained,
 		},
 		"size 0 without an open": {
 			`scan = start_scan(); os.stat(local + "scan"); os.close(scan); os.unlink(local + "scan")`,
-			tree{}, retained,
+			e2e.Tree{}, retained,
 		},
 		"unlink by the reader": {
 			oldScan + `scan = start_scan(); read_file(local + "scan"); os.close(scan); os.unlink(local + "scan")`,
-			tree{}, retained,
+			e2e.Tree{}, retained,
 		},
 		"rename of an early copy": {
 			oldScan + `scan = start_scan(); run_shell("cp scan copy"); os.close(scan); run_shell("mv copy scan")`,
-			tree{"scan": "old"}, retained,
+			e2e.Tree{"scan": "old"}, retained,
 		},
 		"append": {oldScan + `read_file(local + "scan"); os.close(start_scan(os.O_APPEND)); os.unlink(local + "scan")`,
-			tree{}, retainedCopies{"scan": {"oldnew"}}},
-		"empty sendfile": {emptyRead + `os.unlink(local + "scan")`, tree{}, retained},
+			e2e.Tree{}, e2e.RetainedCopies{"scan": {"oldnew"}}},
+		"empty sendfile": {emptyRead + `os.unlink(local + "scan")`, e2e.Tree{}, retained},
 		"empty sendfile and a lock": {
 			emptyRead + `fcntl.flock(reader, fcntl.LOCK_EX); os.unlink(local + "scan")`,
-			tree{}, retained,
+			e2e.Tree{}, retained,
 		},
 		"read again": {
 			`scan = start_scan(); read_file(local + "scan"); os.close(scan); read_file(local + "scan")
 os.unlink(local + "scan")`,
-			tree{}, nil,
+			e2e.Tree{}, nil,
 		},
 	})
 }
@@ -215,32 +216,32 @@ append_line(b"1")
 append_line(b"2")
 os.rename(local + "log", local + "old")`
 	const copyLog, unlinkLog = `write_file(local + "archive", read_file(local + "old")); `, `os.unlink(local + "old")`
-	archive, retained := tree{"archive": "12"}, retainedCopies{"old": {"123"}}
+	archive, retained := e2e.Tree{"archive": "12"}, e2e.RetainedCopies{"old": {"123"}}
 	runRemovalCases(t, prelude, map[string]removalCase{
 		"size from stat": {`size = os.stat(local + "old").st_size; append_line(b"3")
 write_file(local + "archive", open(local + "old", "rb").read(size)); ` + unlinkLog, archive, retained},
 		"second reader": {copyLog + `append_line(b"3"); run_shell("cat old"); ` + unlinkLog, archive, retained},
 		"own line last": {copyLog + `append_line(b"3"); write_file(local + "old", b"4", os.O_APPEND); ` + unlinkLog,
-			archive, retainedCopies{"old": {"1234"}}},
+			archive, e2e.RetainedCopies{"old": {"1234"}}},
 		"line after the removal": {copyLog + unlinkLog + `; append_line(b"3")`,
-			tree{"archive": "12", "log.conflict": "3"}, retainedCopies{"old": {"12"}}},
+			e2e.Tree{"archive": "12", "log.conflict": "3"}, e2e.RetainedCopies{"old": {"12"}}},
 	})
 }
 
 func TestLogRotationWhoseHostLosesItsLeaseRetainsTheLineThatItsArchiveLacks(t *testing.T) {
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
-	f.runTool("sync", f.directory)
-	releaseExports := f.holdExports("")
-	f.hosts[0].runScript("printf 0 > log")
-	log, rotator := f.hosts[1].openFile("log", appendFlags), f.startProcess(0)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.RunTool("sync", f.Directory)
+	releaseExports := f.HoldExports("")
+	f.Hosts[0].RunScript("printf 0 > log")
+	log, rotator := f.Hosts[1].OpenFile("log", e2e.AppendFlags), f.StartProcess(0)
 	require.NoError(t, rotator.Rename("log", "rotated"))
-	rotator.requireContent("rotated", "0")
+	rotator.RequireContent("rotated", "0")
 	require.NoError(t, errors.Join(log.WriteAll([]byte("1")), log.Close()))
-	f.expireLease(func() {})
+	f.ExpireLease(func() {})
 	require.NoError(t, rotator.Unlink("rotated"))
 	releaseExports()
-	f.waitForTree(tree{})
-	f.requireRetainedCopies(retainedCopies{"rotated": {"01"}})
+	f.WaitForTree(e2e.Tree{})
+	f.RequireRetainedCopies(e2e.RetainedCopies{"rotated": {"01"}})
 }
 
 func TestSaveOfAFileThatAnotherProcessHasRemovedIsRetained(t *testing.T) {
@@ -255,58 +256,58 @@ def open_log(flags=0, name="log"):
 		"appends": {
 			`log = open_log(os.O_APPEND); save_bytes(b"0"); run_shell("mv log old; cp old archive"); save_bytes(b"1")
 run_shell("rm old"); save_bytes(b"2"); save_bytes(b"3")`,
-			tree{"archive": "0"}, retainedCopies{"old": {"01", "2", "3"}},
+			e2e.Tree{"archive": "0"}, e2e.RetainedCopies{"old": {"01", "2", "3"}},
 		},
 		"writes": {
 			`log = open_log(); save_bytes(b"start "); run_shell("sed -i s/start/begin/ log"); save_bytes(b"payment")
 save_bytes(b" end"); os.pwrite(log, b"S", 0); os.close(log)`,
-			tree{"log": "begin "}, retainedCopies{"log": {"start payment", " end", "Start payment end"}},
+			e2e.Tree{"log": "begin "}, e2e.RetainedCopies{"log": {"start payment", " end", "Start payment end"}},
 		},
 		"last close": {
 			`log = open_log(); run_shell("rm log"); os.write(log, b"line")`,
-			tree{}, retainedCopies{"log": {"line"}},
+			e2e.Tree{}, e2e.RetainedCopies{"log": {"line"}},
 		},
 		"large": {
 			`log = open_log(); run_shell("rm log"); save_bytes(b"a" * 5000000); os.pwrite(log, b"b", 0)
 os.fsync(log)`,
-			tree{}, retainedCopies{"log": {strings.Repeat("a", 5000000), "b" + strings.Repeat("a", 4999999)}},
+			e2e.Tree{}, e2e.RetainedCopies{"log": {strings.Repeat("a", 5000000), "b" + strings.Repeat("a", 4999999)}},
 		},
 		"mapping": {
 			`log = open_log(); save_bytes(b"aaaa"); mapping = mmap.mmap(log, 4); run_shell("cp log archive; rm log")
 mapping[:3] = b"QQQ"; mapping.flush()`,
-			tree{"archive": "aaaa"}, retainedCopies{"log": {"aaaa", "QQQa"}},
+			e2e.Tree{"archive": "aaaa"}, e2e.RetainedCopies{"log": {"aaaa", "QQQa"}},
 		},
 		"never-saved mapping": {`archiver = subprocess.Popen(["sh", "-ec", "read line; cp log archive; rm log"],
     cwd=local, stdin=subprocess.PIPE)  # It starts first, because its execve would write the pages back.
 log = open_log(); os.ftruncate(log, 4); mapping = mmap.mmap(log, 4); mapping[:3] = b"QQQ"
-archiver.communicate(b"\n"); mapping.flush()`, tree{"archive": "QQQ\x00"}, retainedCopies{"log": {"QQQ\x00"}}},
+archiver.communicate(b"\n"); mapping.flush()`, e2e.Tree{"archive": "QQQ\x00"}, e2e.RetainedCopies{"log": {"QQQ\x00"}}},
 		"appender of an empty log": {`log = open_log(os.O_APPEND); write_file(remote + "log", b"0", os.O_APPEND)
 run_shell("mv log old; cp old archive"); save_bytes(b"1"); run_shell("rm old"); save_bytes(b"2")`,
-			tree{"archive": "0"}, retainedCopies{"old": {"01", "2"}}},
+			e2e.Tree{"archive": "0"}, e2e.RetainedCopies{"old": {"01", "2"}}},
 		"shared with a reader": {`run_shell("exec 3> log 4< log; rm log; printf line >&3; cat <&4 > archive")`,
-			tree{"archive": "line"}, retainedCopies{"log": {"line"}}},
+			e2e.Tree{"archive": "line"}, e2e.RetainedCopies{"log": {"line"}}},
 		"removed by the writer": {
 			`log = open_log(); os.unlink(local + "log"); save_bytes(b"scratch"); os.close(log)`,
-			tree{}, nil,
+			e2e.Tree{}, nil,
 		},
 	})
 }
 
 func TestSaveInARemovedDirectoryIsRetainedForTheRoot(t *testing.T) {
-	f := startMinimalCluster(t)
-	f.hosts[0].runScript("mkdir logs")
-	log := f.hosts[0].startWrite("logs/log", os.O_WRONLY|os.O_CREATE, "line")
-	f.hosts[0].runScript("rm -r logs")
+	f := e2e.StartMinimalCluster(t)
+	f.Hosts[0].RunScript("mkdir logs")
+	log := f.Hosts[0].StartWrite("logs/log", os.O_WRONLY|os.O_CREATE, "line")
+	f.Hosts[0].RunScript("rm -r logs")
 	require.NoError(t, log.Close())
-	f.waitForTree(tree{})
-	f.runTool("sync", "/")
-	require.Equal(t, "600 line", f.hosts[0].runScript("cd ../.duplexfs-versions/log; echo $(stat -c %a *) $(cat *)"))
+	f.WaitForTree(e2e.Tree{})
+	f.RunTool("sync", "/")
+	require.Equal(t, "600 line", f.Hosts[0].RunScript("cd ../.duplexfs-versions/log; echo $(stat -c %a *) $(cat *)"))
 }
 
 func TestChildThatOnlyInheritsADescriptorHasNotReadThePut(t *testing.T) {
-	f := useSharedCluster(t)
-	f.importObject("doc", "object")
-	f.runPython(shellPrelude + `reader = open(local + "doc"); run_shell("printf edit > doc")`)
-	f.waitForTree(tree{"doc": "edit"})
-	f.requireRetainedCopies(retainedCopies{"doc": {"object"}})
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("doc", "object")
+	f.RunPython(shellPrelude + `reader = open(local + "doc"); run_shell("printf edit > doc")`)
+	f.WaitForTree(e2e.Tree{"doc": "edit"})
+	f.RequireRetainedCopies(e2e.RetainedCopies{"doc": {"object"}})
 }

@@ -11,72 +11,73 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
 func TestBrieflyUnreadableObjectsGetTheirAttributes(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: longLease})
-	f.hosts[0].runScript("mkdir -p d/existing; printf old > d/public; printf old > d/private; chmod 640 d/private")
-	f.runTool("sync", f.directory)
-	expiredVersion := *f.headObject("d/private").VersionId
-	f.applyToGateways(control.Rule{Action: control.Deny, Operations: []string{"HeadObject", "GetObject"}, KeyPrefix: f.bucket.Prefix + "d/"})
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[0].RunScript("mkdir -p d/existing; printf old > d/public; printf old > d/private; chmod 640 d/private")
+	f.RunTool("sync", f.Directory)
+	expiredVersion := *f.HeadObject("d/private").VersionId
+	f.ApplyToGateways(control.Rule{Action: control.Deny, Operations: []string{"HeadObject", "GetObject"}, KeyPrefix: f.Bucket.Prefix + "d/"})
 	putWithMode := func(key, body, mode string) {
-		f.putObjectWithUserMetadata(key, body, map[string]string{"file-permissions": mode, "file-owner": "1001", "file-group": "2000"})
+		f.PutObjectWithUserMetadata(key, body, map[string]string{"file-permissions": mode, "file-owner": "1001", "file-group": "2000"})
 	}
 	putWithMode("d/medical", "secret", "0100600")
 	putWithMode("d/public", "secret", "0100600")
 	putWithMode("d/link", "medical", "0120777")
 	putWithMode("d/existing/", "", "0040700")
 	putWithMode("d/new/", "", "0040750")
-	f.putObject("d/new/inheriting", "secret")
-	f.putObject("d/private", "secret")
-	f.deleteVersionPermanently("d/private", expiredVersion)
+	f.PutObject("d/new/inheriting", "secret")
+	f.PutObject("d/private", "secret")
+	f.DeleteVersionPermanently("d/private", expiredVersion)
 	const paths = "medical public link existing new new/inheriting private"
-	f.waitForOutput(f.hosts[0], "cd d; stat -c %a "+paths+" | sort -u", "0")
-	f.waitForQueuedEvents(0)
-	require.ErrorIs(t, f.hosts[0].Chmod("d/medical", 0o644), syscall.EACCES)
+	f.WaitForOutput(f.Hosts[0], "cd d; stat -c %a "+paths+" | sort -u", "0")
+	f.WaitForQueuedEvents(0)
+	require.ErrorIs(t, f.Hosts[0].Chmod("d/medical", 0o644), syscall.EACCES)
 
-	f.setStoreFaults(control.Faults{})
-	f.waitForOutput(f.hosts[0], "cd d; stat -c '%A %u:%g' "+paths, strings.Join([]string{
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForOutput(f.Hosts[0], "cd d; stat -c '%A %u:%g' "+paths, strings.Join([]string{
 		"-rw------- 1001:2000", "-rw------- 1001:2000", "lrwxrwxrwx 1001:2000", "drwx------ 1001:2000", "drwxr-x--- 1001:2000", "-rw-r----- 1001:2000", "-rw-r----- 0:0",
 	}, "\n"))
-	require.Equal(t, "secret", f.hosts[0].runScript("cat d/link; printf ' note' >> d/medical"))
-	f.waitForObject("d/medical", "secret note")
-	require.Equal(t, "0100600", f.headObject("d/medical").Metadata["file-permissions"])
+	require.Equal(t, "secret", f.Hosts[0].RunScript("cat d/link; printf ' note' >> d/medical"))
+	f.WaitForObject("d/medical", "secret note")
+	require.Equal(t, "0100600", f.HeadObject("d/medical").Metadata["file-permissions"])
 }
 
 func TestFailingKeyIsListedAndReported(t *testing.T) {
 	t.Parallel()
 	// Both leave the HEAD to the first use.
-	t.Run("first listing", func(t *testing.T) { checkFailingKey(t, startClusterWithUnlistedDirectory(t)) })
-	t.Run("event", func(t *testing.T) { checkFailingKey(t, startClusterWithoutEagerImports(t, "755")) })
+	t.Run("first listing", func(t *testing.T) { checkFailingKey(t, e2e.StartClusterWithUnlistedDirectory(t)) })
+	t.Run("event", func(t *testing.T) { checkFailingKey(t, e2e.StartClusterWithoutEagerImports(t, "755")) })
 }
 
-func checkFailingKey(t *testing.T, f *fixture) {
-	f.applyToGateways(control.Rule{
-		Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.bucket.Prefix + "in/failing",
+func checkFailingKey(t *testing.T, f *e2e.Fixture) {
+	f.ApplyToGateways(control.Rule{
+		Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "in/failing",
 	})
 	for _, name := range []string{"a", "failing", "z"} {
-		f.putObject("in/"+name, name)
+		f.PutObject("in/"+name, name)
 	}
-	f.waitForQueuedEvents(0)
-	f.hosts = []*process{f.startProcess(0)}
-	require.Equal(t, "a\nfailing\nz", f.hosts[0].runScript("ls in"))
-	f.hosts[0].requireContent("in/z", "z")
-	_, err := f.hosts[0].Stat("in/failing")
+	f.WaitForQueuedEvents(0)
+	f.Hosts = []*e2e.Process{f.StartProcess(0)}
+	require.Equal(t, "a\nfailing\nz", f.Hosts[0].RunScript("ls in"))
+	f.Hosts[0].RequireContent("in/z", "z")
+	_, err := f.Hosts[0].Stat("in/failing")
 	require.ErrorIs(t, err, syscall.EIO)
-	f.waitUntil(func() error {
+	f.WaitUntil(func() error {
 		// The command fails while the cluster is degraded.
-		output, _ := exec.CommandContext(t.Context(), f.cluster.Config.Binary, "status", "--json", "--cluster", f.cluster.InfoPath()).CombinedOutput()
-		if !strings.Contains(string(output), f.bucket.Prefix+"in/failing") {
+		output, _ := exec.CommandContext(t.Context(), f.Cluster.Config.Binary, "status", "--json", "--cluster", f.Cluster.InfoPath()).CombinedOutput()
+		if !strings.Contains(string(output), f.Bucket.Prefix+"in/failing") {
 			return fmt.Errorf("the status names no stuck key: %s", output)
 		}
 		return nil
 	})
-	f.setStoreFaults(control.Faults{})
-	inner := &fixture{t: t, cluster: f.cluster, directory: f.directory + "/in"}
-	f.waitForOutput(f.hosts[0], "cat in/* 2>&1 || true", "afailingz")
-	inner.bucket = s3client.New(&f.cluster.Info, inner.directory+"/")
-	require.NoError(t, inner.compareBucket(tree{"a": "a", "failing": "failing", "z": "z"}))
+	f.SetStoreFaults(control.Faults{})
+	inner := &e2e.Fixture{T: t, Cluster: f.Cluster, Directory: f.Directory + "/in"}
+	f.WaitForOutput(f.Hosts[0], "cat in/* 2>&1 || true", "afailingz")
+	inner.Bucket = s3client.New(&f.Cluster.Info, inner.Directory+"/")
+	require.NoError(t, inner.CompareBucket(e2e.Tree{"a": "a", "failing": "failing", "z": "z"}))
 }

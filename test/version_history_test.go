@@ -14,20 +14,21 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 func TestRefusedExportReadsOldVersionsConcurrently(t *testing.T) {
 	const versionCount, storeLatency = 100, 30 * time.Millisecond
-	f, proxy := startProxiedCluster(t)
+	f, proxy := e2e.StartProxiedCluster(t)
 	var oldVersions sync.Map
 	for index := range versionCount {
-		oldVersions.Store(f.putObject("doc", fmt.Sprintf("%04d", index)), true)
+		oldVersions.Store(f.PutObject("doc", fmt.Sprintf("%04d", index)), true)
 	}
-	f.deleteObject("doc")
-	f.waitForQueuedEvents(0)
-	f.runTool("sync", f.directory)
+	f.DeleteObject("doc")
+	f.WaitForQueuedEvents(0)
+	f.RunTool("sync", f.Directory)
 	var activeCount, sequentialCount atomic.Int64
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		if _, isOld := oldVersions.Load(request.URL.Query().Get("versionId")); isOld {
 			if activeCount.Add(1) == 1 {
 				sequentialCount.Add(1)
@@ -35,80 +36,80 @@ func TestRefusedExportReadsOldVersionsConcurrently(t *testing.T) {
 			time.Sleep(storeLatency)
 			activeCount.Add(-1)
 		}
-		proxy.store.ServeHTTP(writer, request)
+		proxy.Store.ServeHTTP(writer, request)
 	})
-	release := f.holdExports("doc")
-	f.hosts[0].writeFile("doc", "file")
-	f.waitForHeldRequests(true)
-	f.putObject("doc", "object")
+	release := f.HoldExports("doc")
+	f.Hosts[0].MustWriteFile("doc", "file")
+	f.WaitForHeldRequests(true)
+	f.PutObject("doc", "object")
 	release()
-	f.waitForTree(tree{"doc": "object", "doc.conflict": "file"})
+	f.WaitForTree(e2e.Tree{"doc": "object", "doc.conflict": "file"})
 	require.Less(t, sequentialCount.Load(), int64(versionCount), "sequential requests for old versions")
 }
 
 func TestPermanentDeleteOfOldVersionRecoversNoUpload(t *testing.T) {
-	f := startMinimalCluster(t)
-	_, err := f.bucket.PutMultipart(t.Context(), "doc", []byte("upload"), func() {})
+	f := e2e.StartMinimalCluster(t)
+	_, err := f.Bucket.PutMultipart(t.Context(), "doc", []byte("upload"), func() {})
 	require.NoError(t, err)
-	f.runTool("sync", f.directory)
+	f.RunTool("sync", f.Directory)
 	var versionIDs []string
 	for index := range 7 {
-		f.hosts[0].writeFile("doc", fmt.Sprint("revision ", index))
-		f.waitForObject("doc", fmt.Sprint("revision ", index))
-		versionIDs = append(versionIDs, *f.headObject("doc").VersionId)
+		f.Hosts[0].MustWriteFile("doc", fmt.Sprint("revision ", index))
+		f.WaitForObject("doc", fmt.Sprint("revision ", index))
+		versionIDs = append(versionIDs, *f.HeadObject("doc").VersionId)
 	}
-	f.deleteVersionPermanently("doc", versionIDs[0])
-	f.runTool("sync", f.directory)
-	require.NoError(t, f.syncAndCompare(tree{"doc": "revision 6"}))
+	f.DeleteVersionPermanently("doc", versionIDs[0])
+	f.RunTool("sync", f.Directory)
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{"doc": "revision 6"}))
 }
 
 func TestUploadThatBothSidesDeletedStaysDeleted(t *testing.T) {
-	f := startMinimalCluster(t)
-	f.importObject("doc", "first")
-	f.runTool("sync", f.directory)
-	f.setStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
-	_, err := f.bucket.PutMultipart(t.Context(), "doc", []byte("second"), func() {})
+	f := e2e.StartMinimalCluster(t)
+	f.ImportObject("doc", "first")
+	f.RunTool("sync", f.Directory)
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	_, err := f.Bucket.PutMultipart(t.Context(), "doc", []byte("second"), func() {})
 	require.NoError(t, err)
-	f.deleteObject("doc")
-	f.hosts[0].runScript("rm -f doc")
-	f.waitForClusterStatus(func(status *admin.Status) bool { return status.ExportBacklog == 0 })
-	f.setStoreFaults(control.Faults{})
-	f.waitForQueuedEvents(0)
-	require.NoError(t, f.syncAndCompare(tree{}))
+	f.DeleteObject("doc")
+	f.Hosts[0].RunScript("rm -f doc")
+	f.WaitForClusterStatus(func(status *admin.Status) bool { return status.ExportBacklog == 0 })
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForQueuedEvents(0)
+	require.NoError(t, f.SyncAndCompare(e2e.Tree{}))
 }
 
 func TestUploadThatBeginsBetweenTwoDeliveriesOfAnExportIsKept(t *testing.T) {
-	f, proxy := startProxiedCluster(t)
-	f.importObject("doc", "file")
+	f, proxy := e2e.StartProxiedCluster(t)
+	f.ImportObject("doc", "file")
 	firstDelivered, uploadStarted := make(chan struct{}), make(chan struct{})
 	var isRepeated atomic.Bool
-	proxy.setHandler(func(writer http.ResponseWriter, request *http.Request) {
-		if isRequestTo(request, http.MethodPut, "doc") && request.Header.Get("X-Amz-Copy-Source") != "" && !isRepeated.Swap(true) {
-			proxy.store.ServeHTTP(httptest.NewRecorder(), request)
+	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
+		if e2e.IsRequestTo(request, http.MethodPut, "doc") && request.Header.Get("X-Amz-Copy-Source") != "" && !isRepeated.Swap(true) {
+			proxy.Store.ServeHTTP(httptest.NewRecorder(), request)
 			close(firstDelivered)
 			select {
 			case <-uploadStarted:
 			case <-t.Context().Done():
 			}
 		}
-		proxy.store.ServeHTTP(writer, request)
+		proxy.Store.ServeHTTP(writer, request)
 	})
-	require.NoError(t, f.hosts[0].Chmod("doc", 0o600))
+	require.NoError(t, f.Hosts[0].Chmod("doc", 0o600))
 	select {
 	case <-firstDelivered:
-	case <-time.After(conditionTimeout):
+	case <-time.After(e2e.ConditionTimeout):
 		require.FailNow(t, "the gateway sent no CopyObject")
 	}
-	_, err := f.bucket.PutMultipart(t.Context(), "doc", []byte("upload"), func() {
+	_, err := f.Bucket.PutMultipart(t.Context(), "doc", []byte("upload"), func() {
 		close(uploadStarted)
-		f.runTool("sync", f.directory)
+		f.RunTool("sync", f.Directory)
 	})
 	require.NoError(t, err)
-	f.waitUntil(func() error {
-		if f.compareBothSides(tree{"doc": "file", "doc.conflict": "upload"}) == nil {
+	f.WaitUntil(func() error {
+		if f.CompareBothSides(e2e.Tree{"doc": "file", "doc.conflict": "upload"}) == nil {
 			return nil
 		}
-		current, err := f.bucket.GetObject(t.Context(), "doc", "") // It is the upload if the second delivery had expired.
-		return errors.Join(err, compareContent("upload", current))
+		current, err := f.Bucket.GetObject(t.Context(), "doc", "") // It is the upload if the second delivery had expired.
+		return errors.Join(err, e2e.CompareContent("upload", current))
 	})
 }

@@ -6,15 +6,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 // waitForModifyTimeAdvances waits until command, which prints a time, has printed three larger ones.
-func (f *fixture) waitForModifyTimeAdvances(host *process, command string) {
-	f.t.Helper()
+func waitForModifyTimeAdvances(f *e2e.Fixture, host *e2e.Process, command string) {
+	f.T.Helper()
 	for range 3 {
-		previous := host.runScript(command)
-		f.waitUntil(func() error {
-			if host.runScript(command) <= previous {
+		previous := host.RunScript(command)
+		f.WaitUntil(func() error {
+			if host.RunScript(command) <= previous {
 				return fmt.Errorf("%q prints no time after %s", command, previous)
 			}
 			return nil
@@ -23,30 +25,30 @@ func (f *fixture) waitForModifyTimeAdvances(host *process, command string) {
 }
 
 func TestModifyTimeAdvancesWhileFileHasUnsavedWrites(t *testing.T) {
-	f := useSharedCluster(t)
-	file := f.hosts[0].startWrite("scan", os.O_WRONLY|os.O_CREATE, "first")
-	f.waitForModifyTimeAdvances(f.hosts[1], "stat -c %Y scan")
+	f := e2e.UseSharedCluster(t)
+	file := f.Hosts[0].StartWrite("scan", os.O_WRONLY|os.O_CREATE, "first")
+	waitForModifyTimeAdvances(f, f.Hosts[1], "stat -c %Y scan")
 	require.NoError(t, file.Sync())
 	require.NoError(t, file.WriteAll([]byte(" second")))
-	f.hosts[1].runScript("mkdir moved; mv scan moved")
-	f.waitForModifyTimeAdvances(f.hosts[2], "find moved -type f -printf %Ts")
+	f.Hosts[1].RunScript("mkdir moved; mv scan moved")
+	waitForModifyTimeAdvances(f, f.Hosts[2], "find moved -type f -printf %Ts")
 	require.NoError(t, file.Close())
-	require.Equal(t, "1000", f.hosts[1].runScript("touch -d @1000 moved/scan; stat -c %Y moved/scan"))
-	f.waitForTree(tree{"moved/scan": "first second"})
+	require.Equal(t, "1000", f.Hosts[1].RunScript("touch -d @1000 moved/scan; stat -c %Y moved/scan"))
+	f.WaitForTree(e2e.Tree{"moved/scan": "first second"})
 }
 
 func TestPollerTakesOnlyFinishedFile(t *testing.T) {
-	f := useSharedCluster(t)
+	f := e2e.UseSharedCluster(t)
 	written := make(chan error, 1)
 	go func() {
-		_, err := f.hosts[0].tryScript("for page in {1..12}; do printf $page; sleep 1; done | dd of=scan bs=1")
+		_, err := f.Hosts[0].TryScript("for page in {1..12}; do printf $page; sleep 1; done | dd of=scan bs=1")
 		written <- err
 	}()
-	f.hosts[1].runScript(`until [ -e scan ]; do sleep 0.1; done
+	f.Hosts[1].RunScript(`until [ -e scan ]; do sleep 0.1; done
 		until before=$(stat -c %s-%Y scan); sleep 4; [ $before = $(stat -c %s-%Y scan) ]; do :; done
 		cp scan taken; rm scan`)
 	require.NoError(t, <-written)
-	f.waitForTree(tree{"taken": "123456789101112"})
+	f.WaitForTree(e2e.Tree{"taken": "123456789101112"})
 }
 
 // mappedScan defines map_scan, which sets the size of "scan", maps it and closes its descriptor.
@@ -71,21 +73,21 @@ def wait_for_modify_time_advances():
 `
 
 func TestModifyTimeAdvancesWhileAMappingIsFilledAfterTheClose(t *testing.T) {
-	useSharedCluster(t).runPython(mappedScan + `
+	e2e.UseSharedCluster(t).RunPython(mappedScan + `
 ctypes.memset(map_scan(4096, os.O_CREAT), ord("A"), 4096)
 wait_for_modify_time_advances()
 require_equal(read_file(remote + "scan"), b"")`)
 }
 
 func TestCloseOfAMappedRewritePublishesNoZeros(t *testing.T) {
-	useSharedCluster(t).runPython(mappedScan + `
+	e2e.UseSharedCluster(t).RunPython(mappedScan + `
 write_file(local + "scan", b"old")
 map_scan(8, os.O_TRUNC)
 require_equal(read_file(remote + "scan"), b"old")`)
 }
 
 func TestModifyTimeAdvancesDuringStoresThatBeginLate(t *testing.T) {
-	useSharedCluster(t).runPython(mappedScan + `
+	e2e.UseSharedCluster(t).RunPython(mappedScan + `
 SIZE = 1 << 20
 write_file(local + "scan", b"." * SIZE)
 address = map_scan(SIZE, 0)
@@ -102,7 +104,7 @@ require_equal(os.stat(remote + "scan").st_mtime_ns, modify_time)`)
 }
 
 func TestModifyTimeStaysWhileAWritableMappingIsOnlyRead(t *testing.T) {
-	useSharedCluster(t).runPython(`
+	e2e.UseSharedCluster(t).RunPython(`
 descriptor = os.open(local + "table", os.O_RDWR | os.O_CREAT)
 os.write(descriptor, b"content")
 os.fsync(descriptor)

@@ -1,4 +1,4 @@
-package test
+package e2e
 
 import (
 	"cmp"
@@ -16,15 +16,16 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
-// longLease keeps a loaded machine from fencing a host in tests that are not about fencing.
-var longLease = []string{"--lease=1m"}
+// LongLease keeps a loaded machine from fencing a host in tests that are not about fencing.
+var LongLease = []string{"--lease=1m"}
 
 var (
 	sharedClusterMutex sync.Mutex
 	sharedCluster      *devcluster.Cluster
 )
 
-func TestMain(m *testing.M) {
+// Main is the TestMain of each package of end-to-end tests.
+func Main(m *testing.M) {
 	fileagent.ServeIfRequested()
 	devclustertest.Main(m)
 	if sharedCluster != nil {
@@ -35,7 +36,8 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func getExternalStore() *devcluster.ExternalStore {
+// GetExternalStore returns the store that the environment names, or nil for the simulated store.
+func GetExternalStore() *devcluster.ExternalStore {
 	if os.Getenv("TEST_S3_ENDPOINT") == "" {
 		return nil
 	}
@@ -49,24 +51,24 @@ func getExternalStore() *devcluster.ExternalStore {
 	}
 }
 
-func skipOnExternalStore(t *testing.T) {
-	if getExternalStore() != nil {
+func SkipOnExternalStore(t *testing.T) {
+	if GetExternalStore() != nil {
 		t.Skip("the test injects faults, which needs the simulated store")
 	}
 }
 
-// useSharedCluster gives a parallel test its own directory on the cluster that all tests without
+// UseSharedCluster gives a parallel test its own directory on the cluster that all tests without
 // process faults share.
-func useSharedCluster(t *testing.T) *fixture {
-	t.Parallel()
-	return newFixture(t, getSharedCluster(t))
+func UseSharedCluster(t *testing.T) *Fixture {
+	RunInParallel(t)
+	return NewFixture(t, getSharedCluster(t))
 }
 
 func getSharedCluster(t *testing.T) *devcluster.Cluster {
 	sharedClusterMutex.Lock()
 	defer sharedClusterMutex.Unlock()
 	if sharedCluster == nil {
-		config := devcluster.Config{Binary: devclustertest.BuildBinary(t), Hosts: 3, ExternalStore: getExternalStore(), GatewayArgs: longLease}
+		config := devcluster.Config{Binary: devclustertest.BuildBinary(t), Hosts: 3, ExternalStore: GetExternalStore(), GatewayArgs: LongLease}
 		var err error
 		config.Directory, err = os.MkdirTemp("", "duplexfs-shared-")
 		require.NoError(t, err)
@@ -77,10 +79,10 @@ func getSharedCluster(t *testing.T) *devcluster.Cluster {
 	return sharedCluster
 }
 
-// startPrivateCluster gives a parallel test a cluster that it may break. A kill loses unsynced writes.
-func startPrivateCluster(t *testing.T, config devcluster.Config) *fixture {
-	skipOnExternalStore(t)
-	t.Parallel()
+// StartPrivateCluster gives a parallel test a cluster that it may break. A kill loses unsynced writes.
+func StartPrivateCluster(t *testing.T, config devcluster.Config) *Fixture {
+	SkipOnExternalStore(t)
+	RunInParallel(t)
 	config.Hosts, config.FaultInjection = cmp.Or(config.Hosts, 2), true
-	return newFixture(t, devclustertest.Start(t, config))
+	return NewFixture(t, devclustertest.Start(t, config))
 }
