@@ -1,0 +1,124 @@
+package fuse
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
+
+// cachedDirectories defines cache_directory, after which the kernel of host 0 has the entries of NAME/inner.
+// open with O_PATH makes no request of its own, so require_absent sees an outdated entry.
+const cachedDirectories = `
+def cache_directory(name):
+    os.makedirs(remote + name + "/inner")
+    write_file(remote + name + "/inner/file", b"content")
+    for _ in range(2):
+        os.stat(local + name + "/inner/file")
+
+def require_absent(name):
+    for path in (name + "/inner", name):
+        try:
+            os.open(local + path, os.O_PATH)
+        except FileNotFoundError:
+            continue
+        raise AssertionError(f"{path} exists, expected ENOENT")
+`
+
+func TestPathOfACachedDirectoryEndsWithAnotherHostsChange(t *testing.T) {
+	e2e.UseSharedCluster(t).RunPython(cachedDirectories + `
+import shutil
+def rename_away(path):
+    os.rename(path, path + "-new")
+
+for index, delay in enumerate((0, 0, 0.3, 1.2)):
+    for name, change in ((f"renamed{index}", rename_away), (f"removed{index}", shutil.rmtree)):
+        cache_directory(name)
+        time.sleep(delay)
+        change(remote + name)
+        require_absent(name)`)
+}
+
+func TestCachedDirectoryIsRecalledAfterItsHostHasChangedIt(t *testing.T) {
+	e2e.UseSharedCluster(t).RunPython(cachedDirectories + `
+for index in range(4):
+    os.mkdir(local + f"parent{index}")
+    for source, target in ((f"a{index}", f"b{index}"), (f"c{index}", f"parent{index}/c"), (f"d{index}", f"d{index}")):
+        cache_directory(source)
+        os.chmod(local + source, 0o750)
+        os.rename(local + source, local + target)
+        os.rename(remote + target, remote + target + "-new")
+        require_absent(target)`)
+}
+
+func TestRecallKeepsThePathOfAWorkingDirectory(t *testing.T) {
+	e2e.UseSharedCluster(t).RunPython(cachedDirectories + `
+cache_directory("outer")
+os.chdir(local + "outer/inner")
+os.chmod(remote + "outer", 0o750)
+require_equal(os.getcwd(), local + "outer/inner")
+require_equal(stat.S_IMODE(os.stat("..").st_mode), 0o750)`)
+}
+
+func TestPausedHostForgetsTheDirectoriesThatItsKernelHasCached(t *testing.T) {
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.RunPython(cachedDirectories + fmt.Sprintf("mount = %d", f.Cluster.Hosts[0].PID()) + `
+import signal
+cache_directory("outer")
+os.kill(mount, signal.SIGSTOP)
+try:
+    os.rename(remote + "outer", remote + "new")
+finally:
+    threading.Timer(0.3, os.kill, (mount, signal.SIGCONT)).start()
+require_absent("outer")`)
+}
+
+func TestHostsRenameTheirSiblingsOfDirectoriesThatBothHaveCached(t *testing.T) {
+	e2e.UseSharedCluster(t).RunPython(cachedDirectories + `
+def rename_repeatedly(directory, own):
+    for index in range(50):
+        for name in os.listdir(directory):
+            os.path.exists(directory + name + "/inner")
+        os.rename(f"{directory}{own}{index}", f"{directory}{own}{index + 1}")
+
+for name in ("a0", "b0"):
+    cache_directory(name)
+run_threads(lambda: rename_repeatedly(local, "a"), lambda: rename_repeatedly(remote, "b"))
+require_equal([read_file(local + name + "/inner/file") for name in ("a50", "b50")], [b"content"] * 2)`)
+}
+
+func TestOldPathEndsWithTheRenameThatBeatsThisHostsOwn(t *testing.T) {
+	e2e.StartDistantCluster(t).RunPython(cachedDirectories + `
+def rename_directory(directory, name, suffix):
+    try:
+        os.rename(directory + name, directory + name + suffix)
+    except FileNotFoundError:
+        return
+    require_equal(os.path.exists(local + name + "/inner/file"), False)
+
+for index in range(10):
+    name = f"claim{index}"
+    cache_directory(name)
+    delayed = threading.Timer(index * 0.001, rename_directory, (local, name, "-local"))
+    delayed.start()
+    rename_directory(remote, name, "-remote")
+    delayed.join()`)
+}
+
+func TestKernelLooksUpADirectoryOnlyOncePerLease(t *testing.T) {
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, MountArgs: []string{"--log-requests"}})
+	f.RunPython(cachedDirectories + `
+cache_directory("outer")
+for _ in range(200):
+    os.stat(local + "outer/inner/file")`)
+	countLookups := func(name string) int {
+		return strings.Count(f.Cluster.Hosts[0].ReadLogTail(10_000), strconv.Quote(name))
+	}
+	require.GreaterOrEqual(t, countLookups("file"), 200)
+	require.Less(t, countLookups("inner"), 100)
+}

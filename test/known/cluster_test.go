@@ -1,0 +1,71 @@
+package known
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
+
+// restartDuringWrite kills the gateway while the store holds the request with operation that change causes. A PUT then replaces "doc".
+func restartDuringWrite(t *testing.T, operation string, change func(*e2e.Fixture)) *e2e.Fixture {
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.ImportObject("doc", "old")
+	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{operation}, KeyPrefix: f.Bucket.Prefix + "doc"})
+	change(f)
+	f.WaitForHeldRequests(true)
+	f.Cluster.Gateways[0].Kill()
+	f.PutObject("doc", "object")
+	f.SetStoreFaults(control.Faults{})
+	require.NoError(t, f.Cluster.Gateways[0].Restart(t.Context()))
+	return f
+}
+
+// findDelayedOpen returns an error if the open of "doc" waits for most of bucket.WriteLifetime.
+func findDelayedOpen(f *e2e.Fixture) error {
+	start := time.Now()
+	f.Hosts[0].OpenFile("doc", os.O_RDWR|os.O_CREATE)
+	if duration := time.Since(start); duration > 20*time.Second {
+		return fmt.Errorf("the open took %v", duration)
+	}
+	return nil
+}
+
+func TestOpenAfterARestartDoesNotWaitForAnOvertakenExport(t *testing.T) {
+	f := restartDuringWrite(t, "PutObject", func(f *e2e.Fixture) { f.Hosts[0].MustWriteFile("doc", "file") })
+	require.NoError(t, findDelayedOpen(f))
+	f.WaitForTree(e2e.Tree{"doc": "object", "doc.conflict": "file"})
+	f.Hosts[0].MustWriteFile("doc", "later")
+	f.WaitForTree(e2e.Tree{"doc": "later", "doc.conflict": "file"})
+}
+
+func TestKnownBugOpenAfterARestartWaitsForAnUnansweredDelete(t *testing.T) {
+	f := restartDuringWrite(t, "DeleteObject", func(f *e2e.Fixture) { require.NoError(t, f.Hosts[0].Unlink("doc")) })
+	devclustertest.LogViolation(t, "K13", findDelayedOpen(f))
+}
+
+func TestKnownBugSavedBytesAreNotEncryptedAtRest(t *testing.T) {
+	const secret = "the content of a private file"
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[0].MustWriteFile("doc", secret)
+	f.Cluster.Gateways[0].Kill()
+	paths, err := filepath.Glob(filepath.Join(f.Cluster.Gateways[0].DataDirectory, "raft", "log", "*"))
+	require.NoError(t, err)
+	var violation error
+	for _, path := range paths {
+		if segment, _ := os.ReadFile(path); bytes.Contains(segment, []byte(secret)) {
+			violation = fmt.Errorf("%s has the saved bytes as plain text", path)
+		}
+	}
+	require.NoError(t, f.Cluster.Gateways[0].Restart(t.Context()))
+	devclustertest.LogViolation(t, "K27", violation) // A checkpoint can have dropped the segment.
+}

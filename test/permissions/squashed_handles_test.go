@@ -1,0 +1,55 @@
+package permissions
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
+)
+
+func TestSquashedHostSavesWhatItOpenedBeforeRootTookTheFile(t *testing.T) {
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 777 work; umask 0; echo -n base | tee work/edited work/raced work/log work/rewritten")
+	host := f.AddRestrictedHost(pki.Identity{RootSquash: true})
+	edited, raced := host.StartWrite("work/edited", os.O_WRONLY, "1"), host.StartWrite("work/raced", os.O_WRONLY, "1")
+	log := host.OpenFile("work/log", os.O_WRONLY|os.O_APPEND)
+	rewritten := host.StartWrite("work/rewritten", os.O_WRONLY|os.O_TRUNC, "1")
+	f.Hosts[0].RunScript(`chmod 700 work; chmod 600 work/*
+		echo -n secret | tee work/raced work/rewritten >> work/log`)
+	for _, file := range []*fileagent.File{raced, log} {
+		require.NoError(t, file.WriteAll([]byte("23")))
+		require.ErrorIs(t, file.Sync(), syscall.EIO, "the edit has lost to another file save")
+	}
+	for _, file := range []*fileagent.File{edited, rewritten} {
+		for _, digit := range []string{"2", "3"} {
+			require.NoError(t, file.WriteAll([]byte(digit)))
+			require.NoError(t, file.Sync())
+		}
+		require.NoError(t, file.Close())
+	}
+	require.Equal(t, "secret123", f.Hosts[0].RunScript("cat work/rewritten work/rewritten.conflict-*"))
+	require.Equal(t, "123e secret 123e basesecret base23",
+		f.Hosts[0].RunScript("cd work; echo $(cat edited) $(cat raced) $(cat raced.conflict-*) $(cat log) $(cat log.conflict-*)"))
+}
+
+func TestSquashedHostRestoresItsPrunedDirectoryInOneOfRoot(t *testing.T) {
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 755 spool")
+	f.PutObjectWithUserMetadata("spool/job/", "", map[string]string{"file-owner": "65534", "file-group": "65534", "file-permissions": "0040750"})
+	f.RunTool("sync", f.Directory)
+	host := f.AddRestrictedHost(pki.Identity{RootSquash: true})
+	writer := host.StartWrite("spool/job/result", os.O_WRONLY|os.O_CREATE, "first")
+	require.NoError(t, writer.Sync())
+	f.RunTool("sync", f.Directory)
+	f.DeleteObject("spool/job/result")
+	f.DeleteObject("spool/job/")
+	f.WaitForOutput(f.Hosts[0], "ls spool", "")
+	require.NoError(t, writer.WriteAll([]byte("second")))
+	require.NoError(t, writer.Close())
+	f.RequirePermissions(map[string]string{"spool/job": "65534:65534 750"})
+}
