@@ -22,7 +22,8 @@ func TestLocklessWritesSurviveAnAbsenceLongerThanTheGracePeriod(t *testing.T) {
 	large := e2e.GenerateContent(1, 9<<20)
 	created := f.Hosts[0].StartWrite("created", os.O_WRONLY|os.O_CREATE, large)
 	f.WaitUntil(func() error {
-		paths, err := filepath.Glob(filepath.Join(f.Cluster.Gateways[0].DataDirectory, "chunks-v1", "*", fmt.Sprint("*-", chunkref.MaxSize)))
+		paths, err := filepath.Glob(filepath.Join(f.Cluster.Gateways[0].DataDirectory, "chunks-v1", "*",
+			fmt.Sprint("*-", chunkref.MaxSize)))
 		if len(paths) < 2 {
 			return errors.Join(fmt.Errorf("%d chunks are uploaded, expected 2", len(paths)), err)
 		}
@@ -50,7 +51,8 @@ func TestLocklessWritesSurviveAnAbsenceLongerThanTheGracePeriod(t *testing.T) {
 	})
 }
 
-// startEditOfUnexportedBase returns a handle of host 0 with an unsaved edit of base, which it gets from host 1 by advance.
+// startEditOfUnexportedBase returns a handle of host 0 with an unsaved edit of base, which it gets from host 1 by
+// advance.
 func startEditOfUnexportedBase(f *e2e.Fixture, name, base string, advance func(*fileagent.File)) *fileagent.File {
 	f.Hosts[1].MustWriteFile(name, "x")
 	file := f.Hosts[0].OpenFile(name, os.O_RDWR)
@@ -109,15 +111,20 @@ func TestExclusiveNameFencesOnlyTheCreatorThatLostIt(t *testing.T) {
 	unrelated := f.StartSuspendedScript("(suspend; printf after) > unrelated 9> marker")
 	saved := f.StartProcess(0).StartWrite("saved", e2e.ExclusiveCreateFlags, "before")
 	require.NoError(t, saved.Sync())
-	creator := f.StartSuspendedScript(`python3 -c 'import os, sys; os.open("lock", os.O_WRONLY | os.O_CREAT | os.O_EXCL); ` +
-		`sys.exit(os.spawnlp(os.P_WAIT, "bash", "bash", "-c", "(suspend; printf stale) > guarded 9> unwritten"))'`)
+	creator := f.StartSuspendedScript(
+		`python3 -c 'import os, sys; os.open("lock", os.O_WRONLY | os.O_CREAT | os.O_EXCL); ` +
+			`sys.exit(os.spawnlp(os.P_WAIT, "bash", "bash", "-c", "(suspend; printf stale) > guarded 9> unwritten"))'`)
 	f.ExpireLease(func() {
 		f.WaitUntil(func() error {
-			return f.CompareBucket(e2e.Tree{"unrelated": "", "marker": "", "guarded": "base", "unwritten": "base", "saved": "before"})
+			return f.CompareBucket(e2e.Tree{
+				"unrelated": "", "marker": "", "guarded": "base", "unwritten": "base", "saved": "before",
+			})
 		})
 	})
 	require.NoError(t, unrelated.FinishScript())
 	require.ErrorContains(t, creator.FinishScript(), "Input/output error")
 	require.NoError(t, errors.Join(saved.WriteAll([]byte(" after")), saved.Close()))
-	f.WaitForTree(e2e.Tree{"saved": "before after", "unrelated": "after", "marker": "", "guarded": "base", "unwritten": "base"})
+	f.WaitForTree(e2e.Tree{
+		"saved": "before after", "unrelated": "after", "marker": "", "guarded": "base", "unwritten": "base",
+	})
 }

@@ -13,8 +13,12 @@ func TestAliasResolvesAfterItsHostHasRemovedTheDirectory(t *testing.T) {
 	}{
 		"two commands":      {"cat d/out%s3object; rm -r d/out; rm d/out%s3object", e2e.Tree{"d/": ""}},
 		"recursive removal": {"rm -r d", e2e.Tree{}},
-		"rename":            {"ls d; mv d/out directory; mv d/out%s3object file", e2e.Tree{"d/": "", "directory/x": "child", "file": "file"}},
-		"another file":      {"ls d; rm -r d/out; rm d/out; printf new > d/out; rm -f d/out%s3object", e2e.Tree{"d/out": "new"}},
+		"rename": {
+			"ls d; mv d/out directory; mv d/out%s3object file", e2e.Tree{"d/": "", "directory/x": "child", "file": "file"},
+		},
+		"another file": {
+			"ls d; rm -r d/out; rm d/out; printf new > d/out; rm -f d/out%s3object", e2e.Tree{"d/out": "new"},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := e2e.UseSharedCluster(t)

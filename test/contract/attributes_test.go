@@ -16,11 +16,14 @@ import (
 func TestPutKeepsPermissionsOfReplacedFile(t *testing.T) {
 	e2e.SkipUnlessRoot(t)
 	f := e2e.UseSharedCluster(t)
-	f.Hosts[0].RunScript("for name in plain partial; do echo -n old > $name; chown 1001:2000 $name; chmod 660 $name; done; ln -s old symlink")
+	f.Hosts[0].RunScript(
+		"for name in plain partial; do echo -n old > $name; chown 1001:2000 $name; chmod 660 $name; done; ln -s old symlink")
 	f.RunTool("sync", f.Directory)
 	f.ImportObject("plain", "newer")
 	f.ImportObject("symlink", "newer")
-	f.PutObjectWithUserMetadata("partial", "newer", map[string]string{"file-group": "3000", "file-permissions": "malformed"})
+	f.PutObjectWithUserMetadata("partial", "newer", map[string]string{
+		"file-group": "3000", "file-permissions": "malformed",
+	})
 	f.WaitForOutput(f.Hosts[0], "cat partial", "newer")
 	f.RequirePermissions(map[string]string{"plain": "1001:2000 660", "partial": "1001:3000 660", "symlink": "0:0 644"})
 }
@@ -72,7 +75,8 @@ func TestKeysInheritFromMarkerWrittenJustBefore(t *testing.T) {
 		f.PutObjectWithUserMetadata(team+"/", "", teamMarker)
 		f.PutObject(team+"/file", "body")
 		f.PutObject(team+"/a/b/file", "body")
-		f.WaitForOutput(f.Hosts[0], "cd "+team+"; stat -c '%u %a' file a a/b a/b/file", "1001 664\n1001 775\n1001 775\n1001 664")
+		f.WaitForOutput(f.Hosts[0], "cd "+team+"; stat -c '%u %a' file a a/b a/b/file",
+			"1001 664\n1001 775\n1001 775\n1001 664")
 	}
 }
 

@@ -20,7 +20,8 @@ func TestPutBetweenTruncatingOpenAndCloseKeepsBothBodies(t *testing.T) {
 	require.NoError(t, file.Close())
 	f.WaitForTree(e2e.Tree{"scan.pdf": "object", "scan.conflict.pdf": "file"})
 	require.Equal(t, []string{"base", "object"}, f.ReadAllVersions()["scan.pdf"])
-	require.Regexp(t, `(?s)"original_path": ?"`+f.Directory+`/scan.pdf".*"host": ?"h0".*"cause": ?"\w`, f.RunTool("conflicts", "list", f.Directory))
+	require.Regexp(t, `(?s)"original_path": ?"`+f.Directory+`/scan.pdf".*"host": ?"h0".*"cause": ?"\w`,
+		f.RunTool("conflicts", "list", f.Directory))
 }
 
 func TestPutBetweenSaveAndExportKeepsBothBodies(t *testing.T) {
@@ -74,7 +75,9 @@ func TestPutBetweenTemporaryFileAndRenameKeepsBothBodies(t *testing.T) {
 	f.PutObject("pending", "object")
 	require.NoError(t, f.Hosts[0].Rename("pending.tmp", "pending"))
 	require.NoError(t, f.Hosts[0].Rename("imported.tmp", "imported"))
-	f.WaitForTree(e2e.Tree{"imported": "object", "imported.conflict": "file", "pending": "object", "pending.conflict": "file"})
+	f.WaitForTree(e2e.Tree{
+		"imported": "object", "imported.conflict": "file", "pending": "object", "pending.conflict": "file",
+	})
 }
 
 // Another host stands for the same host after its lease has expired.
@@ -131,7 +134,8 @@ func TestUploadThatSpansAnExportKeepsBothBodies(t *testing.T) {
 		f.WaitForObject("scan.pdf", "file")
 	})
 	require.NoError(t, err)
-	if current, _ := f.Bucket.GetObject(t.Context(), "scan.pdf", ""); string(current) == upload && e2e.GetExternalStore() != nil {
+	if current, _ := f.Bucket.GetObject(t.Context(), "scan.pdf", ""); string(current) == upload &&
+		e2e.GetExternalStore() != nil {
 		// A store that ranks uploads by completion makes this a PUT that may have begun before the save.
 		f.WaitForTree(e2e.Tree{"scan.pdf": upload, "scan.conflict.pdf": "file"})
 		return
@@ -189,7 +193,9 @@ func TestSecondSaveFromOneBaseBecomesConflictCopy(t *testing.T) {
 		require.NoError(t, first.Close())
 		require.ErrorIs(t, second.Close(), syscall.EIO)
 	}
-	f.WaitForTree(e2e.Tree{"same-host": "11..", "same-host.conflict": "2...", "other-host": "11..", "other-host.conflict": "2..."})
+	f.WaitForTree(e2e.Tree{
+		"same-host": "11..", "same-host.conflict": "2...", "other-host": "11..", "other-host.conflict": "2...",
+	})
 }
 
 func TestLosingHandleSavesToSameCopyUntilItLocks(t *testing.T) {

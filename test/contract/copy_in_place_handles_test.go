@@ -19,7 +19,8 @@ func TestAppenderAndFollowerContinueAfterACopyInPlace(t *testing.T) {
 	f.WaitForObject("log", "1")
 	f.CopyInPlace("log")
 	f.CopyInPlace("log")
-	require.NoError(t, errors.Join(writer.WriteRange(1, []byte("2")), writer.Sync(), writer.WriteRange(2, []byte("3")), writer.Close()))
+	require.NoError(t,
+		errors.Join(writer.WriteRange(1, []byte("2")), writer.Sync(), writer.WriteRange(2, []byte("3")), writer.Close()))
 	waitForAppends(f, follower, "123")
 	f.WaitForTree(e2e.Tree{"log": "123"})
 }

@@ -20,7 +20,9 @@ import (
 
 // saveUnexportedFiles makes exports fail, and saves files that therefore exist only on the gateways.
 func saveUnexportedFiles(f *e2e.Fixture) e2e.Tree {
-	f.ApplyToGateways(control.Rule{Action: control.Throttle, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix + "saved-"})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Throttle, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix + "saved-",
+	})
 	files := e2e.Tree{}
 	for index, size := range []int{9 << 20, 300_000, 5000, 20} {
 		name := fmt.Sprint("saved-", size)

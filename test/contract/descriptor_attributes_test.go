@@ -12,7 +12,9 @@ import (
 
 func TestAttributeChangeThroughLosingHandleLeavesTheWinner(t *testing.T) {
 	// A copy that is made after the change gets no permission for others that the winner lacks.
-	for name, variant := range map[string]struct{ save, copyMode string }{"saved": {"os.fsync(descriptor)", "744"}, "racing": {"os.fsync(descriptor)", "744"}, "unsaved": {"", "700"}} {
+	for name, variant := range map[string]struct{ save, copyMode string }{
+		"saved": {"os.fsync(descriptor)", "744"}, "racing": {"os.fsync(descriptor)", "744"}, "unsaved": {"", "700"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := e2e.UseSharedCluster(t)
 			f.Hosts[0].RunScript("umask 077; printf base > doc")
@@ -63,7 +65,8 @@ os.close(descriptor)`))
 
 func TestChmodOfNeverSavedFileAppliesAtOnce(t *testing.T) {
 	e2e.UseSharedCluster(t).RunPython(`
-for name, interfere, expected in (("saved", lambda path: write_file(path, b"other"), 0o600), ("changed", lambda path: os.chmod(path, 0o400), 0o400)):
+for name, interfere, expected in (("saved", lambda path: write_file(path, b"other"), 0o600),
+        ("changed", lambda path: os.chmod(path, 0o400), 0o400)):
     descriptor = os.open(local + name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644)
     os.write(descriptor, b"content")
     os.fchmod(descriptor, 0o600)

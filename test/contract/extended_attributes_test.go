@@ -50,7 +50,8 @@ os.setxattr(local + "doc", "user.class", b"medical")`)
 }
 
 func TestExtendedAttributeBeforeALosingSaveReachesOnlyItsCopy(t *testing.T) {
-	require.Equal(t, "['user.class'] ['user.digest', 'user.later']", e2e.UseSharedCluster(t).RunPython(extendedAttributeRace+`
+	require.Equal(t, "['user.class'] ['user.digest', 'user.later']",
+		e2e.UseSharedCluster(t).RunPython(extendedAttributeRace+`
 def get_errno(call, *arguments):
     try:
         call(descriptor, *arguments)
@@ -108,7 +109,8 @@ fcntl.flock(descriptor, fcntl.LOCK_EX)
 os.removexattr(remote + "doc", "user.removed")
 os.close(descriptor)
 require_equal((os.listdir(remote), read_file(remote + "doc")), (["doc"], b"B..A"))
-require_equal({name: os.getxattr(remote + "doc", name) for name in os.listxattr(remote + "doc")}, {"user.kept": b"earlier", "user.replaced": b"later"})`)
+require_equal({name: os.getxattr(remote + "doc", name) for name in os.listxattr(remote + "doc")},
+    {"user.kept": b"earlier", "user.replaced": b"later"})`)
 }
 
 func TestLargestExtendedAttributeOfALoserReachesOnlyItsCopy(t *testing.T) {

@@ -158,7 +158,8 @@ func TestTwoRewritesByOneProcessAreNotMixed(t *testing.T) {
 			f := e2e.UseSharedCluster(t)
 			prepareFile(f.Hosts[0])
 			first, second := f.Hosts[0].OpenFile("doc", rewriteFlags), f.Hosts[0].OpenFile("doc", rewriteFlags)
-			require.NoError(t, errors.Join(first.WriteAll([]byte("AAAA")), first.Sync(), first.WriteAll([]byte("AA")), first.Close()))
+			require.NoError(t,
+				errors.Join(first.WriteAll([]byte("AAAA")), first.Sync(), first.WriteAll([]byte("AA")), first.Close()))
 			require.NoError(t, errors.Join(second.WriteAll([]byte("BB")), second.Close()))
 			f.WaitForTree(e2e.Tree{"doc": "AAAAAA", "doc.conflict": "BB"})
 		})

@@ -36,7 +36,9 @@ os.read(ready_pipe[0], 1)
 
 // The members of a killed process group or control group exit in any order.
 func TestUnlockOfKilledHolderDoesNotPublishRewriteOfItsChild(t *testing.T) {
-	for lockName, lock := range map[string]string{"posix": `"doc", fcntl.lockf`, "posix-sidecar": `"lock", fcntl.lockf`, "flock-sidecar": `"lock", fcntl.flock`} {
+	for lockName, lock := range map[string]string{
+		"posix": `"doc", fcntl.lockf`, "posix-sidecar": `"lock", fcntl.lockf`, "flock-sidecar": `"lock", fcntl.flock`,
+	} {
 		for outcomeName, outcome := range map[string]struct {
 			call     string
 			expected e2e.Tree
@@ -59,9 +61,12 @@ finally:
 	}
 }
 
-// The parent survives the signal, as with a handler, and continues before the exit of its child has closed the descriptor.
+// The parent survives the signal, as with a handler, and continues before the exit of its child has closed the
+// descriptor.
 func TestSaveDoesNotPublishRewriteOfProcessWithFatalSignal(t *testing.T) {
-	for name, call := range map[string]string{"unlock": "fcntl.flock(lock, fcntl.LOCK_UN)", "fsync": "os.fsync(document)"} {
+	for name, call := range map[string]string{
+		"unlock": "fcntl.flock(lock, fcntl.LOCK_UN)", "fsync": "os.fsync(document)",
+	} {
 		for _, signal := range []string{"SIGKILL", "SIGTERM"} {
 			t.Run(name+"-"+signal, func(t *testing.T) {
 				f := e2e.UseSharedCluster(t)
@@ -74,7 +79,8 @@ def overwrite_half():
     signal.pause()
 
 write_file(local + "doc", b"AAAA")
-ready_pipe, document, lock = os.pipe(), os.open(local + "doc", os.O_RDWR), os.open(local + "lock", os.O_RDWR | os.O_CREAT)
+ready_pipe = os.pipe()
+document, lock = os.open(local + "doc", os.O_RDWR), os.open(local + "lock", os.O_RDWR | os.O_CREAT)
 fcntl.flock(lock, fcntl.LOCK_EX)
 os.pread(document, 4, 0)
 writer = start_process(overwrite_half)

@@ -31,7 +31,8 @@ import subprocess
 def wait_for_pidfd():
     write_back()
     deadline = time.monotonic() + 30
-    while time.monotonic() < deadline and not subprocess.run(["grep", "-rsx", f"Pid:.{os.getpid()}", "/proc/%d/fdinfo"], capture_output=True).stdout:
+    while time.monotonic() < deadline and not subprocess.run(["grep", "-rsx", f"Pid:.{os.getpid()}", "/proc/%d/fdinfo"],
+            capture_output=True).stdout:
         time.sleep(0.05)
 
 address = map_document()

@@ -46,7 +46,8 @@ func TestKilledWriterThatEnlargedFileLeavesThePreviousRevision(t *testing.T) {
 func TestUnmountDoesNotPublishTheTruncationOfKilledWriter(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
 	f.Hosts[0].MustWriteFile("report", "saved")
-	_, err := f.Hosts[0].TryScript(`python3 -c 'import os; os.ftruncate(1, 100); os.kill(os.getpid(), 9)' > report; exit $?`)
+	_, err := f.Hosts[0].TryScript(
+		`python3 -c 'import os; os.ftruncate(1, 100); os.kill(os.getpid(), 9)' > report; exit $?`)
 	require.ErrorContains(t, err, "exit status 137")
 	f.Hosts[0].RequireContent("report", "saved")
 	// The end of the lease publishes the truncation of this file, in the same command.

@@ -32,7 +32,8 @@ func TestLockFileProgramsExcludeEachOtherAcrossHosts(t *testing.T) {
 		hosts.Go(func() error {
 			locker := lockers[index%len(lockers)]
 			_, err := host.TryScript(fmt.Sprintf(
-				"for _ in {1..10}; do until %s; do sleep 0.02; done; echo -n $(($(cat count) + 1)) > count; %s; done", locker.tryLock, locker.unlock))
+				"for _ in {1..10}; do until %s; do sleep 0.02; done; echo -n $(($(cat count) + 1)) > count; %s; done",
+				locker.tryLock, locker.unlock))
 			return err
 		})
 	}

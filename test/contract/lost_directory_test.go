@@ -20,7 +20,8 @@ func TestConflictCopyFromALostDirectoryReplacesNoFileOfTheRoot(t *testing.T) {
 	require.NoError(t, file.Close())
 
 	copyPath := gjson.Get(f.RunTool("conflicts", "list", "--json"), "@dig:path|0").String()
-	output, err := exec.Command(f.Cluster.Config.Binary, "conflicts", "resolve", copyPath, "--keep", "copy", "--cluster", f.Cluster.InfoPath()).CombinedOutput()
+	output, err := exec.Command(f.Cluster.Config.Binary, "conflicts", "resolve", copyPath, "--keep", "copy", "--cluster",
+		f.Cluster.InfoPath()).CombinedOutput()
 	require.Error(t, err, "%s", output)
 	require.Contains(t, string(output), "is not its original")
 	require.Equal(t, "rootnew", f.Hosts[0].RunScript("cat ../index.db ../index.conflict-*"))

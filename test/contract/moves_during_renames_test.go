@@ -22,7 +22,8 @@ for name in ("inbox", "done", "left", "right"):
     directories[name] = os.open(local + name, os.O_DIRECTORY)
 `
 
-// formatMovesDuringRenames returns a program that finds moved directories, while another process runs renameDocument in a loop.
+// formatMovesDuringRenames returns a program that finds moved directories, while another process runs renameDocument in
+// a loop.
 func formatMovesDuringRenames(renameDocument string) string {
 	return movedDirectoryPrelude + `
 def rename_repeatedly():
@@ -43,7 +44,8 @@ join_processes([renamer])`
 }
 
 func TestMovedDirectoryIsFoundDuringRenamesByPath(t *testing.T) {
-	e2e.StartDistantCluster(t).RunPython(formatMovesDuringRenames(`os.rename(f"{local}{source}/document", f"{local}{target}/document")`))
+	e2e.StartDistantCluster(t).
+		RunPython(formatMovesDuringRenames(`os.rename(f"{local}{source}/document", f"{local}{target}/document")`))
 }
 
 func TestMovedDirectoryIsFoundDuringRenamesByDescriptor(t *testing.T) {
@@ -52,7 +54,8 @@ func TestMovedDirectoryIsFoundDuringRenamesByDescriptor(t *testing.T) {
 }
 
 func TestMovedDirectoryIsFoundDuringRenamesByNewProcesses(t *testing.T) {
-	e2e.StartDistantCluster(t).RunPython(formatMovesDuringRenames(`subprocess.run(["mv", f"{source}/document", target], cwd=local, check=True)`))
+	e2e.StartDistantCluster(t).
+		RunPython(formatMovesDuringRenames(`subprocess.run(["mv", f"{source}/document", target], cwd=local, check=True)`))
 }
 
 func TestRenameFindsAMovedDirectoryThatIsInUse(t *testing.T) {
@@ -77,14 +80,16 @@ def rename_with_pauses():
     while not is_finished[0]:
         for source, target in (("left", "right"), ("right", "left")):
             time.sleep(random.uniform(0.015, 0.025))
-            join_processes([start_process(lambda: os.rename("document", "document", src_dir_fd=directories[source], dst_dir_fd=directories[target]))])
+            join_processes([start_process(lambda: os.rename("document", "document", src_dir_fd=directories[source],
+                dst_dir_fd=directories[target]))])
 
 for path in ("left/document", "source"):
     write_file(local + path, b"content")
 is_finished = mmap.mmap(-1, 1)
 renamer = start_process(rename_with_pauses)
 try:
-    for create_name in (os.mkdir, os.mkfifo, lambda path: os.symlink("source", path), lambda path: os.link(local + "source", path)) * 10:
+    for create_name in (os.mkdir, os.mkfifo, lambda path: os.symlink("source", path),
+            lambda path: os.link(local + "source", path)) * 10:
         path = f"{local}done/{move_directory()}"
         try:
             create_name(path)

@@ -20,7 +20,8 @@ import (
 func putObjectWithMetadata(f *e2e.Fixture, key, body string) {
 	_, err := f.Bucket.SDK.PutObject(f.T.Context(), &s3.PutObjectInput{
 		Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), Body: strings.NewReader(body),
-		ContentType: aws.String("application/x-claim"), Metadata: map[string]string{"adjuster": "17"}, Tagging: aws.String("retention=legal"),
+		ContentType: aws.String("application/x-claim"), Metadata: map[string]string{"adjuster": "17"},
+		Tagging: aws.String("retention=legal"),
 	})
 	require.NoError(f.T, err)
 	f.WaitUntil(func() error {
@@ -34,7 +35,9 @@ func requireMetadata(f *e2e.Fixture, key string) {
 	head := f.HeadObject(key)
 	require.Equal(f.T, "application/x-claim", aws.ToString(head.ContentType), key)
 	require.Equal(f.T, "17", head.Metadata["adjuster"], key)
-	tags, err := f.Bucket.SDK.GetObjectTagging(f.T.Context(), &s3.GetObjectTaggingInput{Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key)})
+	tags, err := f.Bucket.SDK.GetObjectTagging(f.T.Context(), &s3.GetObjectTaggingInput{
+		Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key),
+	})
 	require.NoError(f.T, err)
 	require.Equal(f.T, []types.Tag{{Key: aws.String("retention"), Value: aws.String("legal")}}, tags.TagSet, key)
 }
@@ -71,7 +74,8 @@ func TestOddKeysAreReachableUnderReversibleNames(t *testing.T) {
 	f := e2e.UseSharedCluster(t)
 	longName := strings.Repeat("n", 300)
 	pathsByKey := map[string]string{
-		"a//b": "a/%s3key/b", "/c": "%s3key/c", "d/../e": "d/%2E%2E%s3key/e", longName: longName, "f/": "f/%s3object", "g +%41": "g +%41",
+		"a//b": "a/%s3key/b", "/c": "%s3key/c", "d/../e": "d/%2E%2E%s3key/e", longName: longName, "f/": "f/%s3object",
+		"g +%41": "g +%41",
 	}
 	expected := e2e.Tree{}
 	for key, path := range pathsByKey {
@@ -106,7 +110,9 @@ func TestFileAndDirectoryOfOneNameAreBothReachable(t *testing.T) {
 func TestMountFollowsEveryKindOfRemoval(t *testing.T) {
 	f := e2e.UseSharedCluster(t)
 	deleteVersion := func(versionID string) {
-		_, err := f.Bucket.SDK.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey("key"), VersionId: &versionID})
+		_, err := f.Bucket.SDK.DeleteObject(t.Context(), &s3.DeleteObjectInput{
+			Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey("key"), VersionId: &versionID,
+		})
 		require.NoError(t, err)
 	}
 	f.ImportObject("key", "first")
@@ -158,12 +164,15 @@ func TestObjectCopyOfExportedFileIsImported(t *testing.T) {
 	f := e2e.UseSharedCluster(t)
 	f.Hosts[0].MustWriteFile("scan.pdf", "first")
 	f.WaitForObject("scan.pdf", "first")
-	source := fmt.Sprintf("%s/%s?versionId=%s", *f.Bucket.Bucket, *f.Bucket.GetFullKey("scan.pdf"), *f.HeadObject("scan.pdf").VersionId)
+	source := fmt.Sprintf("%s/%s?versionId=%s", *f.Bucket.Bucket, *f.Bucket.GetFullKey("scan.pdf"),
+		*f.HeadObject("scan.pdf").VersionId)
 	f.Hosts[0].MustWriteFile("scan.pdf", "second")
 	f.WaitForObject("scan.pdf", "second")
 	// A copy keeps the metadata by which the gateway recognizes its own writes.
 	for _, key := range []string{"scan.pdf", "copy.pdf"} {
-		_, err := f.Bucket.SDK.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), CopySource: &source})
+		_, err := f.Bucket.SDK.CopyObject(t.Context(), &s3.CopyObjectInput{
+			Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), CopySource: &source,
+		})
 		require.NoError(t, err)
 	}
 	f.WaitForTree(e2e.Tree{"scan.pdf": "first", "copy.pdf": "first"})

@@ -58,7 +58,8 @@ func TestPrefixMountFollowsItsPathAfterARename(t *testing.T) {
 	host := f.AddRestrictedHost(pki.Identity{Prefix: f.Directory + "/claims/west/"})
 	require.Equal(t, "first", host.RunScript("cat inner/doc"))
 	for _, renamed := range []string{"claims/west", "claims"} {
-		f.Hosts[0].RunScript(fmt.Sprintf("mv %s %[1]s.old; mkdir -p claims/west/inner; echo %[1]s > claims/west/inner/doc", renamed))
+		f.Hosts[0].RunScript(fmt.Sprintf("mv %s %[1]s.old; mkdir -p claims/west/inner; echo %[1]s > claims/west/inner/doc",
+			renamed))
 		require.Equal(t, "inner\n"+renamed, host.RunScript("ls; cat inner/doc"))
 	}
 	f.Hosts[0].RunScript("mv claims/west archive")
@@ -68,7 +69,8 @@ func TestPrefixMountFollowsItsPathAfterARename(t *testing.T) {
 
 func TestPrefixAppliesOnceADirectoryRenameReturns(t *testing.T) {
 	f := e2e.StartSmallCluster(t)
-	f.Hosts[0].RunScript("mkdir west; for index in {0..9}; do mkdir -p $index/a/b/c/d; echo body > $index/a/b/c/d/doc; done")
+	f.Hosts[0].RunScript(
+		"mkdir west; for index in {0..9}; do mkdir -p $index/a/b/c/d; echo body > $index/a/b/c/d/doc; done")
 	host := f.AddRestrictedHost(pki.Identity{Prefix: f.Directory + "/west/"})
 	f.Hosts[0].RunScript(`python3 - "` + host.Directory + `" <<'END'
 import os, sys
@@ -107,14 +109,18 @@ func TestSaveToFileThatLeftThePrefixBecomesConflictCopy(t *testing.T) {
 			f.Hosts[0].RunScript(variant.script)
 			require.NoError(t, errors.Join(writer.Sync(), writer.WriteRange(4, []byte("-more")), writer.Close()))
 			f.RunTool("sync", f.Directory)
-			require.Equal(t, variant.expected, host.RunScript("stat --printf '%a ' "+variant.copy+".conflict-*; cat "+variant.copy+".conflict-*"))
+			require.Equal(t, variant.expected,
+				host.RunScript("stat --printf '%a ' "+variant.copy+".conflict-*; cat "+variant.copy+".conflict-*"))
 			require.Empty(t, f.Hosts[0].RunScript("grep -rl edit east || true"))
 		})
 	}
 }
 
-// editFileThatWasMovedIn writes to a file whose handle refers to the version at its former key, outside the host's prefix.
-func editFileThatWasMovedIn(t *testing.T, content string) (f *e2e.Fixture, host *e2e.Process, writer *fileagent.File, releaseExports func()) {
+// editFileThatWasMovedIn writes to a file whose handle refers to the version at its former key, outside the host's
+// prefix.
+func editFileThatWasMovedIn(
+	t *testing.T, content string,
+) (f *e2e.Fixture, host *e2e.Process, writer *fileagent.File, releaseExports func()) {
 	f = e2e.StartSmallCluster(t)
 	f.Hosts[0].RunScript("mkdir intake west east")
 	f.ImportObject("intake/scan", content)
@@ -139,7 +145,8 @@ func TestPrefixHostKeepsItsEditOfAFileThatWasMovedInAndOut(t *testing.T) {
 			f.RunTool("sync", f.Directory)
 			f.Hosts[0].RunScript(variant.script)
 			require.NoError(t, writer.Close())
-			e2e.RequireHandleContent(t, host.OpenFile(host.RunScript("ls "+variant.copy+".conflict-*"), os.O_RDONLY), "edit"+content[4:])
+			e2e.RequireHandleContent(t, host.OpenFile(host.RunScript("ls "+variant.copy+".conflict-*"), os.O_RDONLY),
+				"edit"+content[4:])
 		})
 	}
 }
@@ -154,7 +161,8 @@ func TestPrefixHostKeepsItsEditOfAFileThatLeftBeforeAnyExport(t *testing.T) {
 
 func TestPrefixHostKeepsItsEditOfAFileThatWasRemovedOutsideThePrefix(t *testing.T) {
 	f := e2e.StartSmallCluster(t)
-	f.Hosts[0].RunScript("mkdir west; for index in {0..7}; do mkdir west/$index trash-$index; echo -n original > west/$index/scan; done")
+	f.Hosts[0].RunScript(
+		"mkdir west; for index in {0..7}; do mkdir west/$index trash-$index; echo -n original > west/$index/scan; done")
 	host := f.AddRestrictedHost(pki.Identity{Prefix: f.Directory + "/west/"})
 	for index := range 8 { // The two directories must be on different shards.
 		writer := host.StartWrite(fmt.Sprint(index, "/scan"), os.O_WRONLY, "edit")

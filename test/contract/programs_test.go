@@ -16,14 +16,17 @@ func TestEditorsLeaveOnlyFinalNamesAndNoEmptyObjects(t *testing.T) {
 		f.ImportObject(key, "old text\n")
 	}
 	f.Hosts[0].RunScript(fmt.Sprintf(`
-		vim -Nes -u NONE -i NONE --cmd 'set swapfile directory=. updatecount=1 writebackup backupskip=' -c 's/old/new/' -c preserve -c wq vim.txt
+		vim -Nes -u NONE -i NONE --cmd 'set swapfile directory=. updatecount=1 writebackup backupskip=' \
+			-c 's/old/new/' -c preserve -c wq vim.txt
 		source=%q/source
 		echo 'replacement text' > "$source"
 		mkdir staging
 		rsync --temp-dir="$PWD/staging" "$source" temporary.txt
 		rsync --inplace "$source" inplace.txt
 		rmdir staging`, t.TempDir()))
-	f.WaitForTree(e2e.Tree{"vim.txt": "new text\n", "temporary.txt": "replacement text\n", "inplace.txt": "replacement text\n"})
+	f.WaitForTree(e2e.Tree{
+		"vim.txt": "new text\n", "temporary.txt": "replacement text\n", "inplace.txt": "replacement text\n",
+	})
 	for key, bodies := range f.ReadAllVersions() {
 		require.NotContains(t, bodies, "", key)
 	}
@@ -45,7 +48,8 @@ func TestSQLiteWithWritersOnThreeHosts(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	for _, host := range f.Hosts {
-		output := host.RunScript(`sqlite3 -cmd '.timeout 120000' claims.db 'PRAGMA integrity_check; SELECT count(*) FROM claims'`)
+		output := host.RunScript(
+			`sqlite3 -cmd '.timeout 120000' claims.db 'PRAGMA integrity_check; SELECT count(*) FROM claims'`)
 		require.Equal(t, fmt.Sprint("ok\n", rowsPerHost*len(f.Hosts)), output)
 	}
 	database, err := f.Hosts[0].ReadFile("claims.db")

@@ -70,7 +70,9 @@ func TestCopyOfMultipartExportWithinItsRaceWindowLeavesNoCopy(t *testing.T) {
 func TestUploadThatBeginsDuringMultipartExportKeepsTheSave(t *testing.T) {
 	f := e2e.StartMinimalCluster(t)
 	saved := e2e.GenerateContent(1, 20<<20)
-	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"CompleteMultipartUpload"}, KeyPrefix: f.Bucket.Prefix})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{"CompleteMultipartUpload"}, KeyPrefix: f.Bucket.Prefix,
+	})
 	f.Hosts[0].MustWriteFile("overlapping", saved)
 	f.WaitForHeldRequests(true)
 	_, err := f.Bucket.PutMultipart(t.Context(), "overlapping", []byte("object"), func() {
@@ -91,7 +93,9 @@ func TestUploadThatBeginsDuringMultipartExportKeepsTheSave(t *testing.T) {
 
 func TestStepOfStoreClockDoesNotHideRacingPut(t *testing.T) {
 	const raceWindow = 8 * time.Second
-	f, clockDirectory := e2e.StartClusterWithSettableClocks(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: []string{fmt.Sprint("--race-window=", raceWindow)}})
+	f, clockDirectory := e2e.StartClusterWithSettableClocks(t, devcluster.Config{
+		Gateways: 1, Stores: 1, GatewayArgs: []string{fmt.Sprint("--race-window=", raceWindow)},
+	})
 	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.Bucket.Prefix}}
 	f.WaitForMeasuredFeed()
 	putSlowly(f, "doc", "object", func() {

@@ -30,10 +30,14 @@ func TestPutDuringTemporaryFileSurvivesAnyRenames(t *testing.T) {
 		script   string
 		expected e2e.Tree
 	}{
-		"backup":         {"mv doc doc.bak; mv doc.tmp doc; rm doc.bak", e2e.Tree{"doc": "file", "doc.conflict": "object"}},
-		"unlink":         {"rm doc; mv doc.tmp doc", e2e.Tree{"doc": "file", "doc.conflict": "object"}},
-		"two-renames":    {"mkdir d; mv doc.tmp d/new; mv d/new doc; rmdir d", e2e.Tree{"doc": "object", "doc.conflict": "file"}},
-		"rewritten":      {"printf again > doc.tmp; mv doc.tmp new; mv new doc", e2e.Tree{"doc": "object", "doc.conflict": "again"}},
+		"backup": {"mv doc doc.bak; mv doc.tmp doc; rm doc.bak", e2e.Tree{"doc": "file", "doc.conflict": "object"}},
+		"unlink": {"rm doc; mv doc.tmp doc", e2e.Tree{"doc": "file", "doc.conflict": "object"}},
+		"two-renames": {
+			"mkdir d; mv doc.tmp d/new; mv d/new doc; rmdir d", e2e.Tree{"doc": "object", "doc.conflict": "file"},
+		},
+		"rewritten": {
+			"printf again > doc.tmp; mv doc.tmp new; mv new doc", e2e.Tree{"doc": "object", "doc.conflict": "again"},
+		},
 		"target-edited":  {"printf +edit >> doc; mv doc.tmp doc", e2e.Tree{"doc": "object+edit", "doc.conflict": "file"}},
 		"target-returns": {"mv doc away; mv away doc; mv doc.tmp doc", e2e.Tree{"doc": "object", "doc.conflict": "file"}},
 		"resolved":       {"mv doc.tmp doc; mv doc.conflict-* doc", e2e.Tree{"doc": "file"}},
@@ -84,7 +88,8 @@ func TestTemporaryFileInAnotherDirectoryReplacesEarlierPut(t *testing.T) {
 		expected[name] = "file"
 	}
 	waitForOrderedWrite(f, "doc3") // Host 1 has not seen the imports, so they must be older by a margin.
-	f.Hosts[1].RunScript("for name in doc*; do mkdir $name.d; printf file > $name.d/tmp; mv $name.d/tmp $name; rmdir $name.d; done")
+	f.Hosts[1].RunScript(
+		"for name in doc*; do mkdir $name.d; printf file > $name.d/tmp; mv $name.d/tmp $name; rmdir $name.d; done")
 	f.WaitForTree(expected)
 }
 
@@ -145,7 +150,8 @@ func TestSaveDuringSlowPutKeepsBothBodies(t *testing.T) {
 	result := make(chan error, 1)
 	go func() {
 		_, err := f.Bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
-			Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey("doc"), Body: struct{ io.Reader }{body}, ContentLength: aws.Int64(int64(len(object))),
+			Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey("doc"), Body: struct{ io.Reader }{body},
+			ContentLength: aws.Int64(int64(len(object))),
 		}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 		body.CloseWithError(err)
 		result <- err
@@ -178,7 +184,9 @@ func TestWritesThatLandAfterTheirRetriesAreRepaired(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: e2e.LongLease})
 	f.ImportObject("restored", "base")
 	// The delay exceeds the gateway's timeout of 10 s plus its wait of 25 s.
-	f.ApplyToGateways(control.Rule{Action: control.Delay, Delay: 55 * time.Second, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix + "re"})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Delay, Delay: 55 * time.Second, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix + "re",
+	})
 	f.Hosts[0].MustWriteFile("removed", "file")
 	require.NoError(t, f.Hosts[0].Unlink("restored"))
 	f.WaitUntil(func() error {

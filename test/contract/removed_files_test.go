@@ -93,7 +93,8 @@ func TestLogrotateLosesNoLine(t *testing.T) {
 	configuration := t.TempDir() + "/logrotate.conf"
 	rules := rotator.Directory + "/app.log {\nrotate 1000\ncompress\nmissingok\ndateext\ndateformat -%s\n}\n"
 	require.NoError(t, os.WriteFile(configuration, []byte(rules), 0o600))
-	rotator.RunScript(fmt.Sprintf(`chmod 755 .; until [ -e finished-0 ]; do sleep 1; logrotate --force --state %s.state %[1]s; done`, configuration))
+	rotator.RunScript(fmt.Sprintf(
+		`chmod 755 .; until [ -e finished-0 ]; do sleep 1; logrotate --force --state %s.state %[1]s; done`, configuration))
 	require.NoError(t, appenders.Wait())
 	visible := strings.Fields(rotator.RunScript("zcat -f app*"))
 	require.Subset(t, expected, visible)

@@ -25,7 +25,9 @@ func TestReaderOfRemovedFileGetsTheLastAppend(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
 	f.HoldExports("unexported")
 	for _, name := range []string{"exported", "unexported"} {
-		for _, removal := range []string{"rm $name", "echo other > other; mv other $name; rm $name", "mkdir old; mv $name old; rm -r old"} {
+		for _, removal := range []string{
+			"rm $name", "echo other > other; mv other $name; rm $name", "mkdir old; mv $name old; rm -r old",
+		} {
 			f.Hosts[1].MustWriteFile(name, "first\n")
 			reader := f.Hosts[0].OpenFile(name, os.O_RDONLY)
 			e2e.RequireHandleContent(t, reader, "first\n")
@@ -53,8 +55,11 @@ func TestReaderOfRemovedFileGetsNoAppendAfterRewriteOrOutsideItsPrefix(t *testin
 	f := e2e.StartSmallCluster(t)
 	f.Hosts[0].RunScript("mkdir west east; printf first | tee west/{appended,rewritten,moved}")
 	west := f.AddRestrictedHost(pki.Identity{Prefix: f.Directory + "/west/"})
-	appended, rewritten, moved := west.OpenFile("appended", os.O_RDONLY), west.OpenFile("rewritten", os.O_RDONLY), west.OpenFile("moved", os.O_RDONLY)
-	f.Hosts[0].RunScript("printf other > west/rewritten; mv west/moved east; printf ' last' | tee -a */*; rm */*; sleep 0.1")
+	appended := west.OpenFile("appended", os.O_RDONLY)
+	rewritten := west.OpenFile("rewritten", os.O_RDONLY)
+	moved := west.OpenFile("moved", os.O_RDONLY)
+	f.Hosts[0].RunScript(
+		"printf other > west/rewritten; mv west/moved east; printf ' last' | tee -a */*; rm */*; sleep 0.1")
 	waitForAppends(f, appended, "first last")
 	e2e.RequireHandleContent(t, rewritten, "first")
 	e2e.RequireHandleContent(t, moved, "first")

@@ -47,7 +47,9 @@ func TestChangesOfFileThatWasCopiedInPlaceLeaveNoConflictCopy(t *testing.T) {
 	f.Hosts[0].MustWriteFile("doc", "file")
 	f.RunTool("sync", f.Directory)
 	f.CopyInPlace("doc")
-	for _, script := range []string{"chmod 600 doc", "mv doc away", "mv away doc", "printf +edit >> doc", "mv doc away", "mv away doc"} {
+	for _, script := range []string{
+		"chmod 600 doc", "mv doc away", "mv away doc", "printf +edit >> doc", "mv doc away", "mv away doc",
+	} {
 		f.Hosts[0].RunScript(script)
 		f.RunTool("sync", f.Directory)
 	}
@@ -107,7 +109,9 @@ func TestLinkThatIsMadeAgainDuringItsExportGetsTheNewContent(t *testing.T) {
 func TestExportThatEndsAfterDirectoryRenameLeavesNewerPut(t *testing.T) {
 	f := e2e.StartMinimalCluster(t)
 	f.Hosts[0].RunScript("mkdir staging")
-	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"PutObject"}, KeyPrefix: f.Bucket.Prefix + "staging/doc"})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{"PutObject"}, KeyPrefix: f.Bucket.Prefix + "staging/doc",
+	})
 	f.Hosts[0].MustWriteFile("staging/doc", "file")
 	f.WaitForHeldRequests(true)
 	require.NoError(t, f.Hosts[0].Rename("staging", "final"))

@@ -260,7 +260,8 @@ func TestSavesAndObjectsAreRetainedOnMinIO(t *testing.T) {
 
 func TestEachRetainedSaveToARemovedFileKeepsItsTags(t *testing.T) {
 	for name, flag := range map[string]int{
-		"rewrite": os.O_WRONLY | os.O_TRUNC, "append": os.O_WRONLY | os.O_APPEND, "edit": os.O_WRONLY, "inline edit": os.O_RDWR,
+		"rewrite": os.O_WRONLY | os.O_TRUNC, "append": os.O_WRONLY | os.O_APPEND, "edit": os.O_WRONLY,
+		"inline edit": os.O_RDWR,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := e2e.UseSharedCluster(t)

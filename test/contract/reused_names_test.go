@@ -47,6 +47,7 @@ func TestPutDuringTemporaryFileSurvivesRemovalOfItsDirectory(t *testing.T) {
 	f.Hosts[0].MustWriteFile("tmp", "file")
 	f.ImportObject("d/e/doc", "object")
 	f.ImportObject("d/e/rewritten", "object")
-	f.Hosts[0].RunScript("for round in 1 2; do rm -r d; mkdir -p d/e; done; mv tmp d/e/doc; printf file > d/e/tmp; mv d/e/tmp d/e/rewritten")
+	f.Hosts[0].RunScript(
+		"for round in 1 2; do rm -r d; mkdir -p d/e; done; mv tmp d/e/doc; printf file > d/e/tmp; mv d/e/tmp d/e/rewritten")
 	f.WaitForTree(e2e.Tree{"d/e/doc": "file", "d/e/doc.conflict": "object", "d/e/rewritten": "file"})
 }

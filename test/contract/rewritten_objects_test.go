@@ -18,8 +18,9 @@ func TestTemporaryFileThatWasEncryptedInPlaceLosesToPut(t *testing.T) {
 	f.ImportObject("doc", "object")
 	exportedETag, key := f.HeadObject("doc.tmp").ETag, f.Bucket.GetFullKey("doc.tmp")
 	_, err := f.Bucket.SDK.CopyObject(t.Context(), &s3.CopyObjectInput{
-		Bucket: f.Bucket.Bucket, Key: key, CopySource: new(*f.Bucket.Bucket + "/" + *key), ServerSideEncryption: types.ServerSideEncryptionAwsKms,
-		MetadataDirective: types.MetadataDirectiveReplace,
+		Bucket: f.Bucket.Bucket, Key: key, CopySource: new(*f.Bucket.Bucket + "/" + *key),
+		ServerSideEncryption: types.ServerSideEncryptionAwsKms,
+		MetadataDirective:    types.MetadataDirectiveReplace,
 	})
 	require.NoError(t, err)
 	require.NotEqual(t, exportedETag, f.HeadObject("doc.tmp").ETag)

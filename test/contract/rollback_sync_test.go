@@ -10,7 +10,9 @@ import (
 )
 
 func TestStrictReaderWaitsForAFileThatHasReturnedToItsKey(t *testing.T) {
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--export-delay=20s"}, e2e.LongLease...)})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--export-delay=20s"}, e2e.LongLease...),
+	})
 	host, err := f.Cluster.AddHost(t.Context(), "--consistency=strict")
 	require.NoError(t, err)
 	strict := f.StartProcessOnMount(host.MountPath)

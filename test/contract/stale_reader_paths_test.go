@@ -64,7 +64,8 @@ func TestStaleReaderOfHardLinkKeepsThePut(t *testing.T) {
 }
 
 func writeClaimDirectory(p *e2e.Process, directory string) error {
-	return errors.Join(p.Mkdir(directory), p.Mkdir(directory+"/pages"), p.WriteFile(directory+"/pages/doc", []byte("edited text")))
+	return errors.Join(p.Mkdir(directory), p.Mkdir(directory+"/pages"),
+		p.WriteFile(directory+"/pages/doc", []byte("edited text")))
 }
 
 func removeClaimDirectory(p *e2e.Process, directory string) error {
@@ -75,7 +76,8 @@ func removeClaimDirectory(p *e2e.Process, directory string) error {
 // directoryReplaceFunctions lists the ways in which a process replaces the directory claim without reading it.
 var directoryReplaceFunctions = map[string]func(p *e2e.Process) error{
 	"swap": func(p *e2e.Process) error {
-		return errors.Join(writeClaimDirectory(p, "new"), p.Rename("claim", "old"), p.Rename("new", "claim"), removeClaimDirectory(p, "old"))
+		return errors.Join(writeClaimDirectory(p, "new"), p.Rename("claim", "old"), p.Rename("new", "claim"),
+			removeClaimDirectory(p, "old"))
 	},
 	"remove and rename": func(p *e2e.Process) error {
 		return errors.Join(writeClaimDirectory(p, "new"), removeClaimDirectory(p, "claim"), p.Rename("new", "claim"))

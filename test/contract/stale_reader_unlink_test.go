@@ -15,7 +15,9 @@ func TestStaleReaderThatUnlinksFileKeepsThePut(t *testing.T) {
 		removeFile func(*e2e.Fixture, *e2e.Process) error
 		expected   e2e.Tree
 	}{
-		"unlink": {func(_ *e2e.Fixture, reader *e2e.Process) error { return reader.Unlink("doc") }, e2e.Tree{"doc.conflict": "object"}},
+		"unlink": {func(_ *e2e.Fixture, reader *e2e.Process) error {
+			return reader.Unlink("doc")
+		}, e2e.Tree{"doc.conflict": "object"}},
 		"rename first": {func(_ *e2e.Fixture, reader *e2e.Process) error {
 			return errors.Join(reader.Rename("doc", "old"), reader.Unlink("old"))
 		}, e2e.Tree{"old.conflict": "object"}},

@@ -25,7 +25,8 @@ func TestStaleReaderKeepsThePutAfterItsNameHasChanged(t *testing.T) {
 	// Each function leaves editor with a read of what is, or was, at claim/doc.
 	for change, readFile := range map[string]func(f *e2e.Fixture, editor *e2e.Process){
 		"read after rename": func(f *e2e.Fixture, editor *e2e.Process) {
-			f.Hosts[1].RunScript("mkdir inbox claim; for ((count = 0; count < 200; count++)); do echo > inbox/other; done; rm inbox/other")
+			f.Hosts[1].RunScript(
+				"mkdir inbox claim; for ((count = 0; count < 200; count++)); do echo > inbox/other; done; rm inbox/other")
 			f.ImportObject("inbox/doc", "base")
 			file := editor.OpenFile("inbox/doc", os.O_RDWR)
 			require.NoError(f.T, editor.Rename("inbox/doc", "claim/doc"))
@@ -65,7 +66,8 @@ func TestStaleReaderThatSeesOnlyItsOwnBytesKeepsThePut(t *testing.T) {
 	for name, overwriteFile := range map[string]func(t *testing.T, editor *e2e.Process){
 		"mapping": func(t *testing.T, editor *e2e.Process) {
 			file := editor.OpenFile("doc", os.O_RDWR)
-			require.NoError(t, errors.Join(file.Truncate(11), file.StoreMapped([]byte("edited text")), file.SyncMapping(), file.Close()))
+			require.NoError(t,
+				errors.Join(file.Truncate(11), file.StoreMapped([]byte("edited text")), file.SyncMapping(), file.Close()))
 		},
 		"read back": func(t *testing.T, editor *e2e.Process) {
 			file := editor.StartWrite("doc", os.O_RDWR, "edited text")
@@ -116,7 +118,8 @@ func TestPutIsRetainedWhenARestartOfTheMountHasForgottenItsStaleReader(t *testin
 	e2e.SkipUnlessRoot(t)
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: e2e.LongLease})
 	reader, nonReader, mount := f.StartProcess(0), f.StartProcess(0), f.Cluster.Hosts[0]
-	getPath := func(name string) string { return filepath.Join(reader.Directory, name) } // The working directories stay on the first mount.
+	// The working directories stay on the first mount.
+	getPath := func(name string) string { return filepath.Join(reader.Directory, name) }
 	expected, retained := e2e.Tree{}, e2e.RetainedCopies{}
 	for index, endMount := range []func(){mount.Kill, mount.Stop} {
 		stale, reread, unread := fmt.Sprint("stale", index), fmt.Sprint("reread", index), fmt.Sprint("unread", index)

@@ -28,7 +28,9 @@ func TestStrictCloseWaitsForTheExportOfAnAppendThatTheTimerSaved(t *testing.T) {
 	f.WaitForHeldRequests(true)
 	result := make(chan error, 1)
 	go func() { result <- file.Close() }()
-	require.Never(t, func() bool { return len(result) > 0 }, time.Second, e2e.PollInterval, "close returned while the store held the export")
+	require.Never(t, func() bool {
+		return len(result) > 0
+	}, time.Second, e2e.PollInterval, "close returned while the store held the export")
 	f.SetStoreFaults(control.Faults{})
 	require.NoError(t, <-result)
 	require.NoError(t, f.CompareBucket(e2e.Tree{"log": "first second"}))
@@ -61,7 +63,9 @@ func TestStrictRemovalOfDirectoryChecksTheBucket(t *testing.T) {
 func TestStrictDirectoryChangesAreInBucketOnReturn(t *testing.T) {
 	f := startStrictCluster(t)
 	f.PutObject("implicit/directory/key", "body")
-	f.ApplyToGateways(control.Rule{Action: control.Delay, Delay: 300 * time.Millisecond, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Delay, Delay: 300 * time.Millisecond, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix,
+	})
 	for _, step := range []struct {
 		script   string
 		expected e2e.Tree

@@ -13,7 +13,8 @@ import (
 
 func startStrictCluster(t *testing.T) *e2e.Fixture {
 	return e2e.StartPrivateCluster(t, devcluster.Config{
-		Hosts: 1, Stores: 1, MountArgs: []string{"--consistency=strict"}, GatewayArgs: append([]string{"--export-delay=20s"}, e2e.LongLease...),
+		Hosts: 1, Stores: 1, MountArgs: []string{"--consistency=strict"},
+		GatewayArgs: append([]string{"--export-delay=20s"}, e2e.LongLease...),
 	})
 }
 
@@ -77,10 +78,13 @@ func TestStrictEmptyFileIsInBucketAfterItsLastClose(t *testing.T) {
 }
 
 func TestHostSynchronizesWithinItsPrefix(t *testing.T) {
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--export-delay=20s"}, e2e.LongLease...)})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--export-delay=20s"}, e2e.LongLease...),
+	})
 	host, err := f.Cluster.AddRestrictedHost(t.Context(), pki.Identity{Prefix: f.Directory + "/"})
 	require.NoError(t, err)
-	command := fmt.Sprintf("%s sync --gateways %s --tls-dir %s ", f.Cluster.Config.Binary, f.Cluster.Gateways[0].Address, host.TLSDirectory)
+	command := fmt.Sprintf("%s sync --gateways %s --tls-dir %s ", f.Cluster.Config.Binary, f.Cluster.Gateways[0].Address,
+		host.TLSDirectory)
 	f.Hosts[0].RunScript("echo -n body > " + host.MountPath + "/doc; " + command + host.MountPath)
 	require.NoError(t, f.CompareBucket(e2e.Tree{"doc": "body"}))
 	for _, path := range []string{"/", "/" + f.Directory + "-other"} {

@@ -18,18 +18,27 @@ func TestRewriteAfterFstatKeepsTheAppendThatItHasNotRead(t *testing.T) {
 		calls    string
 		expected e2e.Tree
 	}{
-		"truncation":         {rewrite, e2e.Tree{"notes": "one+two", "notes.conflict": "ONE"}},
-		"overwrite":          {`os.pwrite(notes, b"ONE", 0); os.pwrite(notes, b"!", 3)`, e2e.Tree{"notes": "one+two", "notes.conflict": "ONE!two"}},
+		"truncation": {rewrite, e2e.Tree{"notes": "one+two", "notes.conflict": "ONE"}},
+		"overwrite": {
+			`os.pwrite(notes, b"ONE", 0); os.pwrite(notes, b"!", 3)`, e2e.Tree{"notes": "one+two", "notes.conflict": "ONE!two"},
+		},
 		"read of the start":  {`os.pread(notes, 3, 0); ` + rewrite, e2e.Tree{"notes": "one+two", "notes.conflict": "ONE"}},
 		"read of the append": {`os.pread(notes, 9, 3); ` + rewrite, e2e.Tree{"notes": "ONE"}},
 		"read by path":       {`read_file(local + "notes"); ` + rewrite, e2e.Tree{"notes": "ONE"}},
-		"open by path":       {`open(local + "notes").close(); ` + rewrite, e2e.Tree{"notes": "one+two", "notes.conflict": "ONE"}},
-		"short read by path": {`os.read(os.open(local + "notes", os.O_RDONLY), 4); ` + rewrite, e2e.Tree{"notes": "one+two", "notes.conflict": "ONE"}},
-		"short sendfile":     {`os.sendfile(os.memfd_create("header"), os.open(local + "notes", os.O_RDONLY), 0, 1); ` + rewrite, replacedTree},
-		"short cached read":  {`os.read(os.open(local + "notes", os.O_RDWR | os.O_SYNC), 4); ` + rewrite, replacedTree},
-		"whole cached read":  {`os.read(os.open(local + "notes", os.O_RDWR | os.O_SYNC), 9); ` + rewrite, replacedTree},
-		"lock":               {`fcntl.flock(notes, fcntl.LOCK_EX); ` + rewrite, e2e.Tree{"notes": "ONE"}},
-		"edit of the start":  {`os.pwrite(notes, b"ONE", 0)`, e2e.Tree{"notes": "ONE+two"}},
+		"open by path": {
+			`open(local + "notes").close(); ` + rewrite, e2e.Tree{"notes": "one+two", "notes.conflict": "ONE"},
+		},
+		"short read by path": {
+			`os.read(os.open(local + "notes", os.O_RDONLY), 4); ` + rewrite,
+			e2e.Tree{"notes": "one+two", "notes.conflict": "ONE"},
+		},
+		"short sendfile": {
+			`os.sendfile(os.memfd_create("header"), os.open(local + "notes", os.O_RDONLY), 0, 1); ` + rewrite, replacedTree,
+		},
+		"short cached read": {`os.read(os.open(local + "notes", os.O_RDWR | os.O_SYNC), 4); ` + rewrite, replacedTree},
+		"whole cached read": {`os.read(os.open(local + "notes", os.O_RDWR | os.O_SYNC), 9); ` + rewrite, replacedTree},
+		"lock":              {`fcntl.flock(notes, fcntl.LOCK_EX); ` + rewrite, e2e.Tree{"notes": "ONE"}},
+		"edit of the start": {`os.pwrite(notes, b"ONE", 0)`, e2e.Tree{"notes": "ONE+two"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := e2e.UseSharedCluster(t)
@@ -51,9 +60,14 @@ func TestAppendThatIsReadByPathBeforeFstatCountsAsRead(t *testing.T) {
 		calls    string
 		expected e2e.Tree
 	}{
-		"whole":        {`read_file(local + "notes")`, e2e.Tree{"notes": "ONE"}},
-		"start":        {`os.read(os.open(local + "notes", os.O_RDONLY), 4)`, e2e.Tree{"notes": "one+two", "notes.conflict": "ONE"}},
-		"later append": {`read_file(local + "notes"); write_file(remote + "notes", b"!", os.O_APPEND)`, e2e.Tree{"notes": "one+two!", "notes.conflict": "ONE"}},
+		"whole": {`read_file(local + "notes")`, e2e.Tree{"notes": "ONE"}},
+		"start": {
+			`os.read(os.open(local + "notes", os.O_RDONLY), 4)`, e2e.Tree{"notes": "one+two", "notes.conflict": "ONE"},
+		},
+		"later append": {
+			`read_file(local + "notes"); write_file(remote + "notes", b"!", os.O_APPEND)`,
+			e2e.Tree{"notes": "one+two!", "notes.conflict": "ONE"},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := e2e.UseSharedCluster(t)
@@ -100,11 +114,20 @@ func TestWriteAfterFstatKeepsTheAppendUnderIt(t *testing.T) {
 		initial, before, appended, after string
 		expected                         e2e.Tree
 	}{
-		"older lock":          {"a", lockPIDFile + openQueue + `os.read(queue, 9)`, "BB", write, e2e.Tree{"queue": "aBB", "queue.conflict": "aWB"}},
-		"hole under a lock":   {"a", lockPIDFile + openQueue + `os.read(queue, 9)`, `\0B`, write, e2e.Tree{"queue": "aWB"}},
-		"empty read":          {"", openQueue + `os.read(queue, 9)`, "BB", write, e2e.Tree{"queue": "BB", "queue.conflict": "WB"}},
-		"empty read, emptied": {"", openQueue + `os.read(queue, 9)`, "BB", `os.ftruncate(queue, 0); ` + write, e2e.Tree{"queue": "BB", "queue.conflict": "W"}},
-		"seek to the end":     {"a", openQueue + `os.lseek(queue, 0, os.SEEK_END)`, "BB", write, e2e.Tree{"queue": "aBB", "queue.conflict": "aWB"}},
+		"older lock": {
+			"a", lockPIDFile + openQueue + `os.read(queue, 9)`, "BB", write, e2e.Tree{"queue": "aBB", "queue.conflict": "aWB"},
+		},
+		"hole under a lock": {"a", lockPIDFile + openQueue + `os.read(queue, 9)`, `\0B`, write, e2e.Tree{"queue": "aWB"}},
+		"empty read": {
+			"", openQueue + `os.read(queue, 9)`, "BB", write, e2e.Tree{"queue": "BB", "queue.conflict": "WB"},
+		},
+		"empty read, emptied": {
+			"", openQueue + `os.read(queue, 9)`, "BB", `os.ftruncate(queue, 0); ` + write,
+			e2e.Tree{"queue": "BB", "queue.conflict": "W"},
+		},
+		"seek to the end": {
+			"a", openQueue + `os.lseek(queue, 0, os.SEEK_END)`, "BB", write, e2e.Tree{"queue": "aBB", "queue.conflict": "aWB"},
+		},
 		"never read, hole":    {"", openQueue, `\0B`, write, e2e.Tree{"queue": "WB"}},
 		"never read, emptied": {"", openQueue, "BB", `os.ftruncate(queue, 0); ` + write, e2e.Tree{"queue": "W"}},
 	} {
@@ -127,16 +150,24 @@ os.unlink(local + "pid")`)
 
 func TestOwnAppendIsNoReadOfTheAppendBeforeIt(t *testing.T) {
 	const appendOther = `write_file(remote + "journal", b"+other", os.O_APPEND); `
-	const appendOwn, appendByPath = `os.write(journal, b"+own"); os.fsync(journal); `, `write_file(local + "journal", b"+own", os.O_APPEND); `
-	const openAppender, useAppender = `appender = os.open(local + "journal", os.O_WRONLY | os.O_APPEND); `, `os.write(appender, b"+own"); os.close(appender); `
+	const appendOwn, appendByPath = `os.write(journal, b"+own"); os.fsync(journal); `,
+		`write_file(local + "journal", b"+own", os.O_APPEND); `
+	const openAppender, useAppender = `appender = os.open(local + "journal", os.O_WRONLY | os.O_APPEND); `,
+		`os.write(appender, b"+own"); os.close(appender); `
 	kept, replaced := e2e.Tree{"journal": "old+other+own", "journal.conflict": "new"}, e2e.Tree{"journal": "new"}
 	for name, variant := range map[string]struct {
 		calls    string
 		expected e2e.Tree
 	}{
-		"merge":                   {appendOther + appendOwn, kept},
-		"two merges":              {appendOther + appendOwn + appendOther + appendOwn + `os.pread(journal, 99, 13); `, e2e.Tree{"journal": "old+other+own+other+own", "journal.conflict": "new"}},
-		"merge with a rewrite":    {`write_file(remote + "journal", b"other"); ` + appendOwn, e2e.Tree{"journal": "other+own", "journal.conflict": "new"}},
+		"merge": {appendOther + appendOwn, kept},
+		"two merges": {
+			appendOther + appendOwn + appendOther + appendOwn + `os.pread(journal, 99, 13); `,
+			e2e.Tree{"journal": "old+other+own+other+own", "journal.conflict": "new"},
+		},
+		"merge with a rewrite": {
+			`write_file(remote + "journal", b"other"); ` + appendOwn,
+			e2e.Tree{"journal": "other+own", "journal.conflict": "new"},
+		},
 		"another handle":          {appendOther + appendByPath, kept},
 		"merge of another handle": {openAppender + appendOther + useAppender, kept},
 		"read of the append":      {appendOther + appendOwn + `os.pread(journal, 6, 3); `, replaced},

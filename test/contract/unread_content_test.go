@@ -17,15 +17,21 @@ func TestWriterOfEmptyFileIsNotMixedWithUnreadSave(t *testing.T) {
 		calls    string
 		expected e2e.Tree
 	}{
-		"other-lock":    {lockOther + `os.write(doc, b"bb")`, both},
-		"own-lock":      {lockFile + `os.write(doc, b"bb")`, both},
-		"seek":          {`wait_for_size(); os.pwrite(doc, b"bb", 0)`, both},
-		"preallocation": {`wait_for_size(); os.ftruncate(doc, 5); os.pwrite(doc, b"bb", 0)`, e2e.Tree{"doc": "AAAA", "doc.conflict": "bb\x00\x00\x00"}},
-		"header-last":   {`wait_for_size(); os.pwrite(doc, b"b", 4); os.pwrite(doc, b"bbbb", 0)`, e2e.Tree{"doc": "AAAA", "doc.conflict": "bbbbb"}},
-		"replacement":   {lockFile + `os.write(doc, b"bb"); os.write(doc, b"bb")`, e2e.Tree{"doc": "bbbb"}},
-		"extension":     {lockFile + `os.pwrite(doc, b"bb", 4)`, e2e.Tree{"doc": "AAAAbb"}},
-		"no-advance":    {lockOther + `os.pwrite(doc, b"b", 1)`, e2e.Tree{"doc": "AAAA", "doc.conflict": "\x00b"}},
-		"edit":          {lockFile + `os.read(doc, 4); os.pwrite(doc, b"bb", 0)`, e2e.Tree{"doc": "bbAA"}},
+		"other-lock": {lockOther + `os.write(doc, b"bb")`, both},
+		"own-lock":   {lockFile + `os.write(doc, b"bb")`, both},
+		"seek":       {`wait_for_size(); os.pwrite(doc, b"bb", 0)`, both},
+		"preallocation": {
+			`wait_for_size(); os.ftruncate(doc, 5); os.pwrite(doc, b"bb", 0)`,
+			e2e.Tree{"doc": "AAAA", "doc.conflict": "bb\x00\x00\x00"},
+		},
+		"header-last": {
+			`wait_for_size(); os.pwrite(doc, b"b", 4); os.pwrite(doc, b"bbbb", 0)`,
+			e2e.Tree{"doc": "AAAA", "doc.conflict": "bbbbb"},
+		},
+		"replacement": {lockFile + `os.write(doc, b"bb"); os.write(doc, b"bb")`, e2e.Tree{"doc": "bbbb"}},
+		"extension":   {lockFile + `os.pwrite(doc, b"bb", 4)`, e2e.Tree{"doc": "AAAAbb"}},
+		"no-advance":  {lockOther + `os.pwrite(doc, b"b", 1)`, e2e.Tree{"doc": "AAAA", "doc.conflict": "\x00b"}},
+		"edit":        {lockFile + `os.read(doc, 4); os.pwrite(doc, b"bb", 0)`, e2e.Tree{"doc": "bbAA"}},
 	} {
 		for origin, preparation := range map[string]string{"created": "", "truncated": `write_file(remote + "doc", b"")`} {
 			t.Run(origin+"-"+name, func(t *testing.T) {

@@ -18,7 +18,8 @@ func TestPutToTheVacantNameOfABackupSaveKeepsTheEarlierPut(t *testing.T) {
 		expected        string
 	}{
 		"rewrite by a stale reader": {
-			readDocument, func(p *e2e.Process) error { return replaceFunctions["truncate"](p, "doc") }, "edited text,first,second",
+			readDocument, func(p *e2e.Process) error { return replaceFunctions["truncate"](p, "doc") },
+			"edited text,first,second",
 		},
 		"rename by a stale reader": {
 			readDocument, func(p *e2e.Process) error { return replaceFunctions["rename"](p, "doc") }, "edited text,first,second",
@@ -29,10 +30,12 @@ func TestPutToTheVacantNameOfABackupSaveKeepsTheEarlierPut(t *testing.T) {
 			}, "edited text,first,second",
 		},
 		"earlier temporary file": {
-			func(p *e2e.Process) error { return p.WriteFile("doc.tmp", []byte("edited text")) }, func(p *e2e.Process) error { return p.Rename("doc.tmp", "doc") }, "edited text,first,second",
+			func(p *e2e.Process) error { return p.WriteFile("doc.tmp", []byte("edited text")) },
+			func(p *e2e.Process) error { return p.Rename("doc.tmp", "doc") }, "edited text,first,second",
 		},
 		"later temporary file": {
-			func(*e2e.Process) error { return nil }, func(p *e2e.Process) error { return replaceFunctions["rename"](p, "doc") }, "edited text",
+			func(*e2e.Process) error { return nil }, func(p *e2e.Process) error { return replaceFunctions["rename"](p, "doc") },
+			"edited text",
 		},
 		"current reader": {
 			readDocument, func(p *e2e.Process) error {

@@ -60,7 +60,8 @@ libc.mmap.restype = ctypes.c_size_t
 def map_scan(size, flags):
     descriptor = os.open(local + "scan", os.O_RDWR | flags)
     os.ftruncate(descriptor, size)
-    address = libc.mmap(None, ctypes.c_size_t(size), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+    address = libc.mmap(None, ctypes.c_size_t(size), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor,
+        ctypes.c_long(0))
     os.close(descriptor)
     return address
 

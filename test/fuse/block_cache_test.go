@@ -9,7 +9,9 @@ import (
 
 // Each fetch evicts a block whose memory the next fetch reuses, while other readers still copy from theirs.
 func TestParallelReadersOfMoreThanTheCacheGetTheirOwnBytes(t *testing.T) {
-	config := devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease, MountArgs: []string{"--cache-size=4MiB"}}
+	config := devcluster.Config{
+		Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease, MountArgs: []string{"--cache-size=4MiB"},
+	}
 	e2e.StartPrivateCluster(t, config).RunPython(`
 contents = [random.Random(index).randbytes((200_000, 1_000_000, 3_500_000)[index % 3]) for index in range(12)]
 for index, content in enumerate(contents):

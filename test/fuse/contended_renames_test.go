@@ -6,7 +6,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// raceDirectoryRenames requires one winner whenever two hosts call rename_directory(source, target), which returns 0 or a negative errno.
+// raceDirectoryRenames requires one winner whenever two hosts call rename_directory(source, target), which returns 0 or
+// a negative errno.
 func raceDirectoryRenames(f *e2e.Fixture, definitions string) {
 	f.T.Helper()
 	f.RunPython(definitions + `
@@ -27,5 +28,6 @@ func TestOneRingWinsTheRenameOfADirectory(t *testing.T) {
 def rename_directory(source, target):
     IORING_OP_RENAMEAT, AT_FDCWD = 35, -100
     source, target = (ctypes.create_string_buffer(path.encode()) for path in (source, target))
-    return Ring().submit_request(IORING_OP_RENAMEAT, AT_FDCWD, ctypes.addressof(target), source, AT_FDCWD & 0xffffffff)`)
+    return Ring().submit_request(IORING_OP_RENAMEAT, AT_FDCWD, ctypes.addressof(target), source,
+        AT_FDCWD & 0xffffffff)`)
 }

@@ -36,7 +36,8 @@ ring, stale_count, deadline = Ring(), 0, time.monotonic() + 10
 while time.monotonic() < deadline:
     write_file(local + "table", b"0")
     descriptor, stop_event = os.open(local + "table", os.O_RDWR), threading.Event()
-    address = libc.mmap(None, ctypes.c_size_t(4096), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+    address = libc.mmap(None, ctypes.c_size_t(4096), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor,
+        ctypes.c_long(0))
     run_threads(read_repeatedly, read_repeatedly, store_repeatedly, extend_file)
     os.fsync(descriptor)
     require_equal(read_file(remote + "table")[1:], b"W" * WRITE_COUNT)
@@ -52,5 +53,6 @@ func TestWriteBackOfAnotherThreadKeepsAWriteThatExtendsTheFile(t *testing.T) {
 
 func TestKnownBugMappingBrieflyLacksACachedWrite(t *testing.T) {
 	skipWithoutRings(t)
-	devclustertest.LogViolation(t, "apps/11", e2e.UseSharedCluster(t).FindViolation("0", extendingWriteProgram+"print(stale_count)"))
+	devclustertest.LogViolation(t, "apps/11",
+		e2e.UseSharedCluster(t).FindViolation("0", extendingWriteProgram+"print(stale_count)"))
 }

@@ -88,7 +88,8 @@ import ctypes
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
 synced, mapped = os.open("doc", os.O_RDONLY), os.open("doc", os.O_RDWR)
-address = libc.mmap(None, ctypes.c_size_t(3), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, mapped, ctypes.c_long(0))
+address = libc.mmap(None, ctypes.c_size_t(3), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, mapped,
+    ctypes.c_long(0))
 os.close(mapped)
 ctypes.memmove(address, b"new", 3)
 suspend_program()

@@ -32,7 +32,8 @@ def append_record(descriptor, letter):
 	t.Run("writev", func(t *testing.T) {
 		require.NoError(t, e2e.UseSharedCluster(t).CheckConcurrentAppends([]int{0, 0}, 12000, 100, i386Definitions+`
 def append_record(descriptor, letter):
-    return call_i386(146, descriptor, store_bytes(8192, struct.pack("II", store_bytes(4096, letter * 20), 20) * 600), 600)`))
+    return call_i386(146, descriptor, store_bytes(8192, struct.pack("II", store_bytes(4096, letter * 20), 20) * 600),
+        600)`))
 	})
 }
 
@@ -40,5 +41,6 @@ func TestOneI386ProgramWinsTheRenameOfADirectory(t *testing.T) {
 	raceDirectoryRenames(e2e.StartDistantCluster(t), i386Definitions+`
 def rename_directory(source, target):
     offset = 4096 if source.startswith(local) else 16384
-    return call_i386(38, store_bytes(offset, source.encode() + b"\0"), store_bytes(offset + 4096, target.encode() + b"\0"), 0)`)
+    return call_i386(38, store_bytes(offset, source.encode() + b"\0"),
+        store_bytes(offset + 4096, target.encode() + b"\0"), 0)`)
 }

@@ -26,9 +26,11 @@ class Ring:
         self.submission_tail, self.completion_head, self.completions = parameters[11], parameters[20], parameters[25]
         self.queues, self.entry = mmap.mmap(self.descriptor, 4096), mmap.mmap(self.descriptor, 64, offset=0x10000000)
 
-    def submit_request(self, opcode, descriptor, offset=0, buffer=None, length=0, open_flags=0, is_direct=False, slot=0):
+    def submit_request(self, opcode, descriptor, offset=0, buffer=None, length=0, open_flags=0, is_direct=False,
+            slot=0):
         address = ctypes.addressof(buffer) if buffer else 0
-        self.entry[:] = struct.pack("BBHiqQIIQII16x", opcode, is_direct, 0, descriptor, offset, address, length, open_flags, 0, 0, slot)
+        self.entry[:] = struct.pack("BBHiqQIIQII16x", opcode, is_direct, 0, descriptor, offset, address, length,
+            open_flags, 0, 0, slot)
         self.request_count += 1
         struct.pack_into("I", self.queues, self.submission_tail, self.request_count)
         assert libc.syscall(426, self.descriptor, 1, 1, 1, None, None) == 1
@@ -37,7 +39,8 @@ class Ring:
         return result
 
     def write_bytes(self, descriptor, content, offset, is_direct=False):
-        return self.submit_request(23, descriptor, offset, ctypes.create_string_buffer(content), len(content), is_direct=is_direct)
+        return self.submit_request(23, descriptor, offset, ctypes.create_string_buffer(content), len(content),
+            is_direct=is_direct)
 
     def read_bytes(self, descriptor, length, offset):
         buffer = ctypes.create_string_buffer(length)
@@ -46,7 +49,8 @@ class Ring:
 
     def open_direct(self, path, flags):
         assert libc.syscall(427, self.descriptor, 2, ctypes.byref(ctypes.c_int(-1)), 1) == 0
-        assert self.submit_request(18, -100, buffer=ctypes.create_string_buffer(path.encode()), open_flags=flags, slot=1) == 0
+        assert self.submit_request(18, -100, buffer=ctypes.create_string_buffer(path.encode()), open_flags=flags,
+            slot=1) == 0
 
     def close_direct(self):
         assert self.submit_request(19, 0, slot=1) == 0
@@ -100,7 +104,9 @@ def overwrite_half(name, flags):
 for name, flags in (("overwritten", 0), ("truncated", os.O_TRUNC)):
     write_file(local + name, b"AAAA")
     os.waitpid(start_process(overwrite_half, name, flags), 0)`)
-	f.WaitForTree(e2e.Tree{"overwritten": "AAAA", "overwritten.conflict": "BBAA", "truncated": "AAAA", "truncated.conflict": "BB"})
+	f.WaitForTree(e2e.Tree{
+		"overwritten": "AAAA", "overwritten.conflict": "BBAA", "truncated": "AAAA", "truncated.conflict": "BB",
+	})
 }
 
 func TestKnownBugCloseOfDirectDescriptorReturnsBeforeItsSave(t *testing.T) {

@@ -17,8 +17,10 @@ assert libc.syscall(IO_SETUP, 1, ctypes.byref(context)) == 0
 def append_record(descriptor, letter):
     buffer, event = ctypes.create_string_buffer(letter * 20), (ctypes.c_int64 * 4)()
     vectors = (ctypes.c_size_t * 1200)(*[ctypes.addressof(buffer), 20] * 600)
-    request = ctypes.create_string_buffer(struct.pack("QQHhIQQqQQ", 0, 0, IOCB_CMD_PWRITEV, 0, descriptor, ctypes.addressof(vectors), 600, 0, 0, 0))
-    assert libc.syscall(IO_SUBMIT, context, ctypes.c_long(1), ctypes.byref(ctypes.c_void_p(ctypes.addressof(request)))) == 1
+    request = ctypes.create_string_buffer(struct.pack("QQHhIQQqQQ", 0, 0, IOCB_CMD_PWRITEV, 0, descriptor,
+        ctypes.addressof(vectors), 600, 0, 0, 0))
+    assert libc.syscall(IO_SUBMIT, context, ctypes.c_long(1),
+        ctypes.byref(ctypes.c_void_p(ctypes.addressof(request)))) == 1
     assert libc.syscall(IO_GETEVENTS, context, ctypes.c_long(1), ctypes.c_long(1), event, None) == 1
     return event[2]`
 
@@ -37,7 +39,8 @@ func TestAppendOfSeveralRequestsIsNotSplit(t *testing.T) {
 		"synchronous": {[]int{0, 1}, 12000, 40, "flags |= os.O_SYNC\n" + vectored},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.NoError(t, e2e.UseSharedCluster(t).CheckConcurrentAppends(workload.hosts, workload.recordBytes, workload.recordCount, workload.definitions))
+			require.NoError(t, e2e.UseSharedCluster(t).CheckConcurrentAppends(workload.hosts, workload.recordBytes,
+				workload.recordCount, workload.definitions))
 		})
 	}
 }
@@ -71,7 +74,8 @@ func TestAppendOfUnknownLengthThatFillsItsLastRequestIsPublished(t *testing.T) {
 	f := e2e.StartClusterWithoutTracing(t)
 	f.RunPython(`
 directories = [os.open(path, os.O_DIRECTORY) for path in (local, remote)]
-descriptor, aligned_buffer = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_CREAT, dir_fd=directories[0]), mmap.mmap(-1, 1 << 20)
+descriptor = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_CREAT, dir_fd=directories[0])
+aligned_buffer = mmap.mmap(-1, 1 << 20)
 os.write(descriptor, aligned_buffer)
 os.fsync(descriptor)
 require_equal(os.stat("log", dir_fd=directories[1]).st_size, 1 << 20)

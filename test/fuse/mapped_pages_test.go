@@ -63,7 +63,8 @@ def run_host(directory):
 
 write_file(local + "counters", b"%8d" % 0 * FORK_COUNT)
 join_processes([start_process(run_host, directory) for directory in (local, remote)])
-require_equal((os.listdir(local), read_file(local + "counters")), (["counters"], b"%8d" % (2 * INCREMENT_COUNT) * FORK_COUNT))`)
+require_equal((os.listdir(local), read_file(local + "counters")),
+    (["counters"], b"%8d" % (2 * INCREMENT_COUNT) * FORK_COUNT))`)
 }
 
 func TestMappedHeaderKeepsAnotherHostsAppend(t *testing.T) {
@@ -103,7 +104,8 @@ require_equal(read_file(remote + "table")[1:], b"w" * 1999)`)
 }
 
 // concurrentChangeProgram has threads that own separate bytes of one page. Each stores to a byte, and may then call
-// clear_byte, which the test defines together with open_flags. A pread after a change of mtime makes the kernel drop the page.
+// clear_byte, which the test defines together with open_flags. A pread after a change of mtime makes the kernel drop
+// the page.
 const concurrentChangeProgram = `
 import concurrent.futures, ctypes, random
 THREAD_COUNT, RECORD_BYTES, MS_SYNC = 4, 128, 4
@@ -139,12 +141,14 @@ const clearByWrite = `clear_byte = lambda offset: os.pwrite(descriptor, b"\0", o
 // A process with an io_uring writes through the page cache without O_SYNC, as all do before Linux 6.6.
 func TestWriteBackOfAnotherThreadKeepsACachedWrite(t *testing.T) {
 	skipWithoutRings(t)
-	e2e.UseSharedCluster(t).RunPython(ringDefinitions + clearByWrite + "; ring, open_flags = Ring(), 0" + concurrentChangeProgram)
+	e2e.UseSharedCluster(t).RunPython(ringDefinitions + clearByWrite + "; ring, open_flags = Ring(), 0" +
+		concurrentChangeProgram)
 }
 
 func TestWriteBackOfAnotherThreadKeepsAWriteOrAHole(t *testing.T) {
 	t.Parallel()
-	const punch = `clear_byte = lambda offset: require_equal(libc.fallocate(descriptor, 3, ctypes.c_long(offset), ctypes.c_long(1)), 0)`
+	const punch = `clear_byte = lambda offset: require_equal(libc.fallocate(descriptor, 3, ctypes.c_long(offset), ` +
+		`ctypes.c_long(1)), 0)`
 	for name, definitions := range map[string]string{
 		"write with O_SYNC": clearByWrite + "; open_flags = os.O_SYNC",
 		"hole with O_SYNC":  punch + "; open_flags = os.O_SYNC",

@@ -48,7 +48,9 @@ func TestMappedRewritesUnderUnrelatedLocksAreNotMixed(t *testing.T) {
 }
 
 func TestMappedRecordsMergeInOnePageOnlyUnderOneLockFile(t *testing.T) {
-	for name, arguments := range map[string]string{"one-lock-file": `("index", "index"), 1`, "two-pages": `("first", "second"), 65536`} {
+	for name, arguments := range map[string]string{
+		"one-lock-file": `("index", "index"), 1`, "two-pages": `("first", "second"), 65536`,
+	} {
 		t.Run(name, func(t *testing.T) {
 			e2e.UseSharedCluster(t).RunPython(`
 lock_names, distance = ` + arguments + `

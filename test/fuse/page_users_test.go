@@ -23,7 +23,8 @@ func TestLockHolderUsesAPageThatAnotherThreadHasFaultedIn(t *testing.T) {
 	for name, fault := range map[string]string{
 		"thread": "run_threads(lambda: mapping[0])",
 		"fork": `(ready, ready_writer), (finished, finished_writer) = os.pipe(), os.pipe()
-start_process(lambda: (os.close(finished_writer), os.write(ready_writer, mapping[:1]), os.read(finished, 1)))  # Its exit would drop the page.
+# The exit of this process would drop the page.
+start_process(lambda: (os.close(finished_writer), os.write(ready_writer, mapping[:1]), os.read(finished, 1)))
 os.read(ready, 1)`,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -62,7 +63,8 @@ def after_first_lock():
 		t.Run(name, func(t *testing.T) {
 			require.Equal(t, variant.expected, e2e.UseSharedCluster(t).RunPython(`
 write_file(remote + "table", b"old")
-descriptor, lock = os.open(local + "table", os.O_RDWR | os.O_SYNC), os.open(local + "table.lock", os.O_RDWR | os.O_CREAT)
+descriptor = os.open(local + "table", os.O_RDWR | os.O_SYNC)
+lock = os.open(local + "table.lock", os.O_RDWR | os.O_CREAT)
 after_first_lock = lambda: None
 `+variant.readTable+`
 fcntl.flock(lock, fcntl.LOCK_EX)

@@ -61,9 +61,11 @@ func TestReopenOfAPathDescriptorLeavesAnotherReadersPages(t *testing.T) {
 import itertools
 SIZE = 300000
 open_reference = "reference = os.open(path, os.O_PATH)"
-open_readers = ("reader = os.open(path, os.O_RDONLY)", open_reference + "; reader = reopen_reference(os.O_RDONLY); os.close(reference)")
+open_readers = ("reader = os.open(path, os.O_RDONLY)",
+    open_reference + "; reader = reopen_reference(os.O_RDONLY); os.close(reference)")
 rewrites = ("writer = reopen_reference(os.O_WRONLY | os.O_TRUNC); os.write(writer, b'B')",
-            f"writer = reopen_reference(os.O_RDWR); mapping = mmap.mmap(writer, {SIZE}); mapping[:] = b'B' * {SIZE}; mapping.flush(); mapping.close()")
+            f"writer = reopen_reference(os.O_RDWR); mapping = mmap.mmap(writer, {SIZE}); "
+            f"mapping[:] = b'B' * {SIZE}; mapping.flush(); mapping.close()")
 for open_reader, rewrite, is_reference_older in itertools.product(open_readers, rewrites, (False, True)):
     write_file(path, b"A" * SIZE)
     if is_reference_older:

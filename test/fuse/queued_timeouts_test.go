@@ -21,7 +21,8 @@ func requireQueuedCallsFail(t *testing.T, gatewayArgs []string) {
 	f, setPartitioned := e2e.StartClusterWithShortTimeout(t, gatewayArgs)
 	program := f.StartSuspendedPython(`
 suspend_program()
-run_threads(*[lambda index=index: require_equal(get_errno(os.open, str(index), os.O_CREAT), errno.EIO) for index in range(60)])`)
+run_threads(*[lambda index=index: require_equal(get_errno(os.open, str(index), os.O_CREAT), errno.EIO)
+    for index in range(60)])`)
 	f.WaitUntil(func() error { return f.Hosts[0].WriteFile("before", nil) })
 	setPartitioned(true)
 	require.NoError(t, program.FinishScript())

@@ -185,7 +185,8 @@ func TestSuccessorDoesNotUseTheMountThatItTakesOver(t *testing.T) {
 	f := startTakeoverCluster(t)
 	mount, wrapperPath := f.Cluster.Hosts[0], filepath.Join(t.TempDir(), "wrapper")
 	startAfter := func(script string) error {
-		content := fmt.Sprintf("#!/bin/bash\nd=%s; %s; exec %s \"$@\"\n", f.Hosts[0].Directory, script, f.Cluster.Config.Binary)
+		content := fmt.Sprintf("#!/bin/bash\nd=%s; %s; exec %s \"$@\"\n", f.Hosts[0].Directory, script,
+			f.Cluster.Config.Binary)
 		// A fork of this process that held the file open for writing would make its execution fail.
 		require.NoError(t, exec.Command("bash", "-c", `printf %s "$1" > $0; chmod +x $0`, wrapperPath, content).Run())
 		mount.Binary = wrapperPath

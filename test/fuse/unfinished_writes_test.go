@@ -56,7 +56,10 @@ def overwrite_half(name, exit_status):
 for name, exit_status in (("terminated", 143), ("interrupted", 130), ("failed", 1)):
     write_file(local + name, b"AAAA")
     os.waitpid(start_process(overwrite_half, name, exit_status), 0)`)
-	f.WaitForTree(e2e.Tree{"terminated": "AAAA", "terminated.conflict": "BBAA", "interrupted": "AAAA", "interrupted.conflict": "BBAA", "failed": "BBAA"})
+	f.WaitForTree(e2e.Tree{
+		"terminated": "AAAA", "terminated.conflict": "BBAA", "interrupted": "AAAA", "interrupted.conflict": "BBAA",
+		"failed": "BBAA",
+	})
 }
 
 // killedAppender truncates doc, appends to it, and is killed once a later append to another file has been published.
@@ -85,7 +88,8 @@ func TestAppendTimerDoesNotPublishRewriteUnderLock(t *testing.T) {
 
 func TestAppendTimerDoesNotPublishRewriteUnderAnotherFilesLock(t *testing.T) {
 	f := e2e.UseSharedCluster(t)
-	f.RunPython(killedAppender + `os.waitpid(start_process(lambda: rewrite_half(fcntl.LOCK_EX, os.open(local + "lock", os.O_RDWR | os.O_CREAT))), 0)`)
+	f.RunPython(killedAppender +
+		`os.waitpid(start_process(lambda: rewrite_half(fcntl.LOCK_EX, os.open(local + "lock", os.O_RDWR | os.O_CREAT))), 0)`)
 	f.WaitForTree(e2e.Tree{"doc": "previous", "doc.conflict": "half", "log": "xx", "lock": ""})
 }
 

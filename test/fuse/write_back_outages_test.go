@@ -31,7 +31,8 @@ func TestWriteBackWithoutLeaseIsSavedAfterPartition(t *testing.T) {
 	f.WaitForTree(e2e.Tree{"doc": "new new", "probe": "x"})
 }
 
-// storeAfterTimeoutOfSave returns a handle that has stored "one" and then "two", and whose msync has timed out after each.
+// storeAfterTimeoutOfSave returns a handle that has stored "one" and then "two", and whose msync has timed out after
+// each.
 func storeAfterTimeoutOfSave(t *testing.T) (f *e2e.Fixture, file *fileagent.File, setPartitioned func(bool)) {
 	f, setPartitioned = e2e.StartClusterWithShortTimeout(t, e2e.LongLease)
 	f.Hosts[1].MustWriteFile("doc", "old")

@@ -35,8 +35,10 @@ func TestKnownBugMoveOfALargeDirectoryOutlastsTheConvergenceLimit(t *testing.T) 
 	f.RunTool("sync", f.Directory)
 	var violation error
 	writeCount := countCopies() + countPuts()
-	if duration := time.Duration(writeCount*largeFileCount/fileCount/prefixWriteRate) * time.Second; duration > e2e.ConditionTimeout {
-		violation = fmt.Errorf("%d files took %d writes, so %d would take %v at %d writes/s", fileCount, writeCount, largeFileCount, duration, prefixWriteRate)
+	if duration := time.Duration(writeCount*largeFileCount/fileCount/prefixWriteRate) * time.Second; duration >
+		e2e.ConditionTimeout {
+		violation = fmt.Errorf("%d files took %d writes, so %d would take %v at %d writes/s", fileCount, writeCount,
+			largeFileCount, duration, prefixWriteRate)
 	}
 	devclustertest.ExpectViolation(t, "K12", violation)
 }

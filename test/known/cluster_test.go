@@ -16,11 +16,14 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// restartDuringWrite kills the gateway while the store holds the request with operation that change causes. A PUT then replaces "doc".
+// restartDuringWrite kills the gateway while the store holds the request with operation that change causes. A PUT then
+// replaces "doc".
 func restartDuringWrite(t *testing.T, operation string, change func(*e2e.Fixture)) *e2e.Fixture {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: e2e.LongLease})
 	f.ImportObject("doc", "old")
-	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{operation}, KeyPrefix: f.Bucket.Prefix + "doc"})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{operation}, KeyPrefix: f.Bucket.Prefix + "doc",
+	})
 	change(f)
 	f.WaitForHeldRequests(true)
 	f.Cluster.Gateways[0].Kill()

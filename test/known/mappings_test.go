@@ -16,7 +16,8 @@ first[:] = b"new"
 print(second[:].decode())`))
 }
 
-// storeInFork defines terminate_fork, whose fork runs child and then waits for its SIGTERM. The parent then calls msync.
+// storeInFork defines terminate_fork, whose fork runs child and then waits for its SIGTERM. The parent then calls
+// msync.
 const storeInFork = e2e.MapDocument + `
 def terminate_fork(child, before_kill):
     ready, ready_writer = os.pipe()
@@ -63,7 +64,8 @@ terminate_fork(lambda: None, `+beforeKill+`)`))
 func TestKnownBugForkThatIsKilledRightAfterAWriteBackPublishesItsStores(t *testing.T) {
 	devclustertest.LogViolation(t, "mount/15", findForkViolation(e2e.UseSharedCluster(t), "AA", `
 address = map_and_cache(keeps_descriptor=False)
-terminate_fork(lambda: ctypes.memset(address, ord("B"), 1), lambda: (libc.syncfs(os.open(".", os.O_RDONLY)), time.sleep(0.03)))`))
+terminate_fork(lambda: ctypes.memset(address, ord("B"), 1),
+    lambda: (libc.syncfs(os.open(".", os.O_RDONLY)), time.sleep(0.03)))`))
 }
 
 func TestKnownBugWriteBackBeforeASecondDescriptorsSaveMakesAConflictCopy(t *testing.T) {

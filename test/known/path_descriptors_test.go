@@ -9,7 +9,8 @@ import (
 
 func TestKnownBugPathDescriptorLosesItsNameAtAnotherOpen(t *testing.T) {
 	e2e.SkipUnlessRoot(t)
-	devclustertest.ExpectViolation(t, "mount-changes/05", e2e.UseSharedCluster(t).FindViolation("claim", e2e.PathDescriptorPrelude+`
+	devclustertest.ExpectViolation(t, "mount-changes/05",
+		e2e.UseSharedCluster(t).FindViolation("claim", e2e.PathDescriptorPrelude+`
 write_file(path, b"content")
 reference = os.open(path, os.O_PATH)
 run_first("read_file(path)")
@@ -18,7 +19,8 @@ print(os.path.basename(os.readlink(f"/proc/self/fd/{reference}")))`))
 
 func TestKnownBugPathDescriptorCannotReopenAnUnlinkedOpenFile(t *testing.T) {
 	e2e.SkipUnlessRoot(t)
-	devclustertest.ExpectViolation(t, "mount-changes/05", e2e.UseSharedCluster(t).FindViolation("True", e2e.PathDescriptorPrelude+`
+	devclustertest.ExpectViolation(t, "mount-changes/05",
+		e2e.UseSharedCluster(t).FindViolation("True", e2e.PathDescriptorPrelude+`
 write_file(path, b"content")
 descriptor, reference = os.open(path, os.O_RDWR), os.open(path, os.O_PATH)
 os.unlink(path)

@@ -64,7 +64,9 @@ func TestEditKeepsTheUnreadBytesOfASmallDeletedBase(t *testing.T) {
 
 func TestKnownBugLateExportShowsAnOlderWrite(t *testing.T) {
 	f, _ := e2e.StartProxiedCluster(t)
-	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"PutObject"}, KeyPrefix: f.Bucket.Prefix + "doc"})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{"PutObject"}, KeyPrefix: f.Bucket.Prefix + "doc",
+	})
 	f.Hosts[0].MustWriteFile("doc", "first")
 	f.WaitForHeldRequests(true)
 	second := e2e.GenerateContent(1, 9<<20) // It is a multipart upload, which the store does not hold.
@@ -78,7 +80,8 @@ func TestKnownBugLateExportShowsAnOlderWrite(t *testing.T) {
 	var violation error
 	for start := time.Now(); violation == nil && time.Since(start) < e2e.ConditionTimeout; time.Sleep(e2e.PollInterval) {
 		if bodies := f.ReadAllVersions()["doc"]; bodies[len(bodies)-1] != second {
-			violation = fmt.Errorf("the version %q became current after a later save and its delete", e2e.AbbreviateContent(bodies[len(bodies)-1]))
+			violation = fmt.Errorf("the version %q became current after a later save and its delete",
+				e2e.AbbreviateContent(bodies[len(bodies)-1]))
 		}
 	}
 	devclustertest.ExpectViolation(t, "K8", violation)
@@ -88,7 +91,8 @@ func TestKnownBugLateExportShowsAnOlderWrite(t *testing.T) {
 // The proxy applies MinIO's rule: while the object out exists, no listing has a key below out/.
 func TestKnownBugObjectHidesItsPrefixOnMinIO(t *testing.T) {
 	f, proxy := e2e.StartProxiedCluster(t, "--queue-url=")
-	hiddenPattern := regexp.MustCompile(`<(Contents|Version|CommonPrefixes)><(Key|Prefix)>[^<]*out(/|%2F).*?</(Contents|Version|CommonPrefixes)>`)
+	hiddenPattern := regexp.MustCompile(
+		`<(Contents|Version|CommonPrefixes)><(Key|Prefix)>[^<]*out(/|%2F).*?</(Contents|Version|CommonPrefixes)>`)
 	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		if !request.URL.Query().Has("prefix") {
 			proxy.Store.ServeHTTP(writer, request)
@@ -134,12 +138,14 @@ func overrideDeleteOnMinIO(t *testing.T, crashesGateway bool) {
 			}
 			return
 		}
-		isPut := request.Method == http.MethodPut && request.Header.Get("If-Match") != "" && request.Header.Get("X-Amz-Copy-Source") == ""
+		isPut := request.Method == http.MethodPut && request.Header.Get("If-Match") != "" &&
+			request.Header.Get("X-Amz-Copy-Source") == ""
 		if isPut && e2e.IsRequestTo(request, http.MethodPut, "doc") && !isDeleted.Swap(true) {
 			_, _ = f.Bucket.DeleteObject(t.Context(), "doc")
 		}
 		key := strings.TrimPrefix(request.URL.Path, "/"+*f.Bucket.Bucket+"/")
-		if _, err := f.Bucket.SDK.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.Bucket.Bucket, Key: &key}); !isPut || err == nil {
+		if _, err := f.Bucket.SDK.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.Bucket.Bucket, Key: &key}); !isPut ||
+			err == nil {
 			proxy.Store.ServeHTTP(writer, request)
 			return
 		}

@@ -13,7 +13,9 @@ import (
 )
 
 func TestLockSurvivesMoreBlockedReadsThanAHostHasCalls(t *testing.T) {
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: []string{"--lease", "15s"}})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: []string{"--lease", "15s"},
+	})
 	for index := range 1200 {
 		f.PutObject(fmt.Sprint("documents/", index), e2e.GenerateContent(1, 140_000))
 	}
@@ -30,7 +32,9 @@ for thread in threads:
 for thread in threads:
     thread.join()
 os.fsync(lock)`))
-	f.ApplyToGateways(control.Rule{Action: control.Blackhole, Operations: []string{"GetObject"}, KeyPrefix: f.Bucket.Prefix + "document"})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Blackhole, Operations: []string{"GetObject"}, KeyPrefix: f.Bucket.Prefix + "document",
+	})
 	result := make(chan error)
 	go func() { result <- script.FinishScript() }()
 	time.Sleep(25 * time.Second)

@@ -28,6 +28,7 @@ func TestLockStaysUntilTruncationOfAnotherProcessIsPublished(t *testing.T) {
 	require.NoError(t, truncation.FinishScript())
 	require.ErrorIs(t, lock.Unlock(e2e.ExclusiveFlock), syscall.EIO)
 	require.ErrorIs(t, successorLock.Lock(e2e.NonBlockingFlock), syscall.EWOULDBLOCK)
-	require.NoError(t, errors.Join(lock.Close(), mount.SetBlockedPeers(t.Context(), nil, nil), successorLock.Lock(e2e.ExclusiveFlock)))
+	require.NoError(t,
+		errors.Join(lock.Close(), mount.SetBlockedPeers(t.Context(), nil, nil), successorLock.Lock(e2e.ExclusiveFlock)))
 	successor.RequireContent(path, "")
 }

@@ -17,7 +17,8 @@ import (
 
 func TestLockCallThatTimedOutLeavesNoLockOnAnOpenFile(t *testing.T) {
 	f, host := startHostWithTimeout(t, "3s")
-	program, lock := f.StartProcessOnMount(host.MountPath), fileagent.Lock{Kind: fileagent.POSIX, IsNonBlocking: true, Length: 10}
+	program := f.StartProcessOnMount(host.MountPath)
+	lock := fileagent.Lock{Kind: fileagent.POSIX, IsNonBlocking: true, Length: 10}
 	var acquired, released *fileagent.File
 	for name, file := range map[string]**fileagent.File{"acquired": &acquired, "released": &released} {
 		f.Hosts[0].MustWriteFile(name, "data")
@@ -40,7 +41,8 @@ func TestLockCallThatTimedOutLeavesNoLockOnAnOpenFile(t *testing.T) {
 	}
 }
 
-// startHostWithTimeout returns a cluster whose first host has the default --timeout, and a second host that has timeout.
+// startHostWithTimeout returns a cluster whose first host has the default --timeout, and a second host that has
+// timeout.
 func startHostWithTimeout(t *testing.T, timeout string) (*e2e.Fixture, *devcluster.Process) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: e2e.LongLease})
 	host, err := f.Cluster.AddHost(t.Context(), "--timeout="+timeout)
@@ -52,8 +54,9 @@ const openDatabase = `
 import sqlite3
 def open_database(path): return sqlite3.connect(path + "/claims.db", isolation_level=None)`
 
-// failCommitInAnOutage cuts a host off during a SQLite transaction that has inserted rowSize bytes. Its program runs beforeCommit, fails to
-// commit, and closes one of its two connections. The outage then ends, and the program stays alive until check returns.
+// failCommitInAnOutage cuts a host off during a SQLite transaction that has inserted rowSize bytes. Its program runs
+// beforeCommit, fails to commit, and closes one of its two connections. The outage then ends, and the program stays
+// alive until check returns.
 func failCommitInAnOutage(t *testing.T, rowSize int, beforeCommit string, check func(*e2e.Fixture)) {
 	f, host := startHostWithTimeout(t, "1s")
 	// The calls time out one after the other, for about 20 s. The script also spans the setup and check.
@@ -68,7 +71,8 @@ while True: # On a loaded machine, these calls can time out too.
     try:
         log = os.open(%[1]q + "/log", os.O_WRONLY)
         for _ in range(2): connections.append(open_database(%[1]q))
-        connections[0].executescript("PRAGMA cache_size = 1; BEGIN IMMEDIATE; INSERT INTO claims VALUES (randomblob(%[2]d))")
+        connections[0].executescript(
+            "PRAGMA cache_size = 1; BEGIN IMMEDIATE; INSERT INTO claims VALUES (randomblob(%[2]d))")
         %[3]s
         break
     except (OSError, sqlite3.DatabaseError):
@@ -85,7 +89,10 @@ while not os.path.exists("end"): time.sleep(0.1)`, filepath.Join(host.MountPath,
 	require.NoError(t, host.SetBlockedPeers(t.Context(), f.Cluster.Gateways, f.Cluster.Gateways))
 	finished := make(chan error, 1)
 	go func() { finished <- script.FinishScript() }()
-	require.Eventually(t, func() bool { _, err := f.Hosts[0].Stat("closed"); return err == nil }, outageTimeout, e2e.PollInterval)
+	require.Eventually(t, func() bool {
+		_, err := f.Hosts[0].Stat("closed")
+		return err == nil
+	}, outageTimeout, e2e.PollInterval)
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
 	check(f)
 	f.Hosts[0].MustWriteFile("end", "")
@@ -95,7 +102,8 @@ while not os.path.exists("end"): time.sleep(0.1)`, filepath.Join(host.MountPath,
 // insertOnlyRow fails unless it can commit a row within 5 s, and that is the only one.
 func insertOnlyRow(f *e2e.Fixture) error {
 	_, err := f.Hosts[0].TryScript(e2e.FormatPython(openDatabase + `
-assert open_database(".").execute("INSERT INTO claims VALUES (1)").connection.execute("SELECT body FROM claims").fetchall() == [(1,)]`))
+assert open_database(".").execute("INSERT INTO claims VALUES (1)").connection.execute(
+    "SELECT body FROM claims").fetchall() == [(1,)]`))
 	return err
 }
 
@@ -117,7 +125,9 @@ func TestSQLiteLeavesNoLockIfItsThreadHasWrittenAnotherFile(t *testing.T) {
 }
 
 // openAndLock opens a new file on host, and takes locks.
-func openAndLock(f *e2e.Fixture, host *devcluster.Process, path string, locks ...fileagent.Lock) (file *fileagent.File) {
+func openAndLock(
+	f *e2e.Fixture, host *devcluster.Process, path string, locks ...fileagent.Lock,
+) (file *fileagent.File) {
 	f.Hosts[0].MustWriteFile(path, "data")
 	program := f.StartProcessOnMount(host.MountPath)
 	f.WaitUntil(func() (err error) {
@@ -152,7 +162,9 @@ func TestPartialUnlockFailsIfItsSaveTimesOut(t *testing.T) {
 }
 
 func TestUpgradeThatTimedOutLeavesTheSharedLock(t *testing.T) {
-	for name, shared := range map[string]fileagent.Lock{"range": newByteLock(0, true), "flock": {Kind: fileagent.Flock, IsNonBlocking: true, IsShared: true}} {
+	for name, shared := range map[string]fileagent.Lock{
+		"range": newByteLock(0, true), "flock": {Kind: fileagent.Flock, IsNonBlocking: true, IsShared: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f, host := startHostWithTimeout(t, "3s")
 			file, exclusive := openAndLock(f, host, "doc", shared), shared
@@ -209,7 +221,8 @@ func TestUnlockThatTimedOutDoesNotPublishALaterRewrite(t *testing.T) {
 	require.NoError(t, host.SetBlockedPeers(t.Context(), f.Cluster.Gateways, f.Cluster.Gateways))
 	require.ErrorIs(t, file.Unlock(newByteLock(0, false)), syscall.EIO)
 	require.NoError(t, file.WriteRange(0, []byte("DA")))
-	require.ErrorIs(t, file.Lock(newByteLock(1, false)), syscall.EIO, "the request waits for the unlock, which is repeated meanwhile")
+	require.ErrorIs(t, file.Lock(newByteLock(1, false)), syscall.EIO,
+		"the request waits for the unlock, which is repeated meanwhile")
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
 
 	other := f.Hosts[0].OpenFile("doc", os.O_RDWR)
@@ -280,7 +293,8 @@ with ThreadPoolExecutor(3) as pool:
 assert all(call.exception() for call in calls)
 open("failed", "w").close()
 while not os.path.exists("end"): time.sleep(0.1)`, filepath.Join(host.MountPath, f.Directory, "doc"))))
-	openAndLock(f, host, "warm", newByteLock(0, false)) // The host then knows the clock of the shard, so that its first request applies.
+	// The host then knows the clock of the shard, so that its first request applies.
+	openAndLock(f, host, "warm", newByteLock(0, false))
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, f.Cluster.Gateways))
 	finished := make(chan error, 1)
 	go func() { finished <- script.FinishScript() }()

@@ -30,7 +30,8 @@ func TestPausedLockHolderIsFenced(t *testing.T) {
 
 	f.Cluster.Hosts[0].Pause()
 	successor := f.Hosts[1].OpenFile("claim", os.O_RDWR)
-	require.NoError(t, errors.Join(successor.Lock(e2e.ExclusiveFlock), successor.WriteAll([]byte("successor")), successor.Close()))
+	require.NoError(t,
+		errors.Join(successor.Lock(e2e.ExclusiveFlock), successor.WriteAll([]byte("successor")), successor.Close()))
 	f.Hosts[1].RunScript("flock x.lock sh -c 'printf successor > x'")
 	f.WaitForObject("claim", "successor")
 	f.PutObject("claim", "object")
@@ -61,7 +62,8 @@ func TestPausedLockHolderIsFenced(t *testing.T) {
 func TestChildOfPausedLockHolderIsFenced(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{})
 	signalPath := t.TempDir() + "/resumed"
-	criticalSection := "printf outdated > $name.tmp; until [ -e " + signalPath + " ]; do sleep 0.1; done; mv $name.tmp $name"
+	criticalSection := "printf outdated > $name.tmp; until [ -e " + signalPath +
+		" ]; do sleep 0.1; done; mv $name.tmp $name"
 	scripts := map[string]string{
 		"command":    "export name=command; flock $name.lock sh -ec '" + criticalSection + "'",
 		"descriptor": "name=descriptor; exec 9> $name.lock; flock 9; " + criticalSection,
@@ -109,7 +111,8 @@ func TestTemporaryFileLosesToPutAfterItsHostWasFenced(t *testing.T) {
 	f.ImportObject("scan.pdf", "object")
 
 	f.Cluster.Hosts[0].Pause()
-	require.NoError(t, f.Hosts[1].OpenFile("lock", os.O_RDWR).Lock(e2e.ExclusiveFlock)) // Granted once the lease has expired.
+	// Granted once the lease has expired.
+	require.NoError(t, f.Hosts[1].OpenFile("lock", os.O_RDWR).Lock(e2e.ExclusiveFlock))
 	f.Cluster.Hosts[0].Resume()
 	f.WaitUntil(func() error { return f.Hosts[0].Rename("scan.tmp", "scan.pdf") })
 	f.WaitForTree(e2e.Tree{"lock": "base", "scan.pdf": "object", "scan.conflict.pdf": "file"})

@@ -16,7 +16,8 @@ import (
 )
 
 // upgradeWithLostReplies shares a flock on doc between two hosts. The script of the host with timeout runs upgrade,
-// whose suspend starts the loss of replies, and then afterwards. The result is that of the other host's exclusive lock, taken between the two.
+// whose suspend starts the loss of replies, and then afterwards. The result is that of the other host's exclusive lock,
+// taken between the two.
 func upgradeWithLostReplies(t *testing.T, timeout, upgrade, afterwards string) (*e2e.Fixture, error) {
 	f, host := startHostWithTimeout(t, timeout)
 	f.ImportObject("doc", "base")

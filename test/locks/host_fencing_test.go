@@ -69,7 +69,8 @@ def update_document():
     os._exit(subprocess.run(["cp", "stale", "main-thread-exited"]).returncode)
 threading.Thread(target=update_document).start()
 ctypes.CDLL(None).pthread_exit(None)`),
-		"adopter-has-locked": `export job='exec 9< $name.lock; flock 9; (bash -c "suspend; cp stale $name; echo \$? > $signals/status" 9>&- &)
+		"adopter-has-locked": `export job='exec 9< $name.lock; flock 9
+				(bash -c "suspend; cp stale $name; echo \$? > $signals/status" 9>&- &)
 				until [ -s $signals/status ]; do sleep 0.1; done; exit $(< $signals/status)'; ` + e2e.FormatPython(`
 PR_SET_CHILD_SUBREAPER = 36
 assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
@@ -122,7 +123,9 @@ func TestRestartedMountFencesHolderOfBindMountAfterLazyUnmount(t *testing.T) {
 	bound := t.TempDir()
 	require.NoError(t, unix.Mount(directory, bound, "", unix.MS_BIND, ""))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(bound, unix.MNT_DETACH)) })
-	holders := map[string]*e2e.Process{directory + "/direct.lock": f.StartProcess(0), bound + "/bound.lock": f.StartProcess(0)}
+	holders := map[string]*e2e.Process{
+		directory + "/direct.lock": f.StartProcess(0), bound + "/bound.lock": f.StartProcess(0),
+	}
 	for path, holder := range holders {
 		require.NoError(t, holder.OpenFile(path, os.O_RDWR|os.O_CREATE).Lock(e2e.ExclusiveFlock))
 	}
@@ -138,7 +141,9 @@ func TestMountInOtherPIDNamespaceRefusesUnidentifiedCallers(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
 	f.Hosts[0].MustWriteFile("doc", "base")
 	mount, directory := f.Cluster.Hosts[0], t.TempDir()
-	arguments := slices.Concat([]string{"--pid", "--fork", "--kill-child", f.Cluster.Config.Binary}, mount.Args, []string{"--debug-listen="})
+	arguments := slices.Concat([]string{
+		"--pid", "--fork", "--kill-child", f.Cluster.Config.Binary,
+	}, mount.Args, []string{"--debug-listen="})
 	arguments[slices.Index(arguments, mount.MountPath)] = directory
 	startMount := func(options ...string) (command *exec.Cmd, readLog func() string) {
 		logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))

@@ -51,16 +51,18 @@ sys.exit(subprocess.run(["bash", "-c", os.environ["job"]]).returncode)`))
 func TestDescendantsOfExpiredLockHolderChangeNothing(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{})
 	scripts := map[string]string{
-		"no-descriptor":       `flock --close $name.lock bash -c 'suspend; cp stale $name'`,
-		"locker-exited":       `exec 9< $name.lock; flock 9; suspend; cp stale $name 9<&-; exit`,
-		"truncation":          `flock $name.lock bash -c '(suspend; echo stale) | cat > $name'`,
-		"earlier-truncation":  `flock $name.lock bash -c 'suspend; cat stale' > $name`,
-		"truncate-by-path":    `flock --close $name.lock bash -c 'suspend; python3 -c "import os; os.truncate(\"$name\", 0)"'`,
-		"unlink":              `flock --close $name.lock bash -c 'suspend; rm $name'`,
-		"orphan":              `exec 9< $name.lock; flock 9; (` + orphanBody + `); ` + awaitOrphan,
-		"daemon":              `exec 9< $name.lock; flock 9; (setsid ` + orphanBody + `); ` + awaitOrphan,
-		"opener-exited":       `(exec 9< $name.lock; flock 9; (` + orphanBody + ` wait) &); ` + awaitOrphan,
-		"orphan-of-inheritor": `(exec 9< $name.lock; flock 9; ( (` + orphanBody + `); ` + awaitOrphan + `) &); ` + awaitOrphan,
+		"no-descriptor":      `flock --close $name.lock bash -c 'suspend; cp stale $name'`,
+		"locker-exited":      `exec 9< $name.lock; flock 9; suspend; cp stale $name 9<&-; exit`,
+		"truncation":         `flock $name.lock bash -c '(suspend; echo stale) | cat > $name'`,
+		"earlier-truncation": `flock $name.lock bash -c 'suspend; cat stale' > $name`,
+		"truncate-by-path": `flock --close $name.lock bash -c 'suspend; python3 -c "import os; ` +
+			`os.truncate(\"$name\", 0)"'`,
+		"unlink":        `flock --close $name.lock bash -c 'suspend; rm $name'`,
+		"orphan":        `exec 9< $name.lock; flock 9; (` + orphanBody + `); ` + awaitOrphan,
+		"daemon":        `exec 9< $name.lock; flock 9; (setsid ` + orphanBody + `); ` + awaitOrphan,
+		"opener-exited": `(exec 9< $name.lock; flock 9; (` + orphanBody + ` wait) &); ` + awaitOrphan,
+		"orphan-of-inheritor": `(exec 9< $name.lock; flock 9; ( (` + orphanBody + `); ` + awaitOrphan +
+			`) &); ` + awaitOrphan,
 	}
 	// A later child of a holder's ancestor could be its orphan. /proc rounds the start time of this one to 10 ms.
 	bystander := f.StartSuspendedScript(`sleep 0.02; suspend; sh -c "printf 'new lease' > unrelated"; exit`)
@@ -105,7 +107,8 @@ func TestProcessThatLostExclusiveNameChangesNothing(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{})
 	f.Hosts[1].MustWriteFile("journal", "base")
 	holder := f.StartProcess(0)
-	lock, journal := holder.StartWrite("lock", e2e.ExclusiveCreateFlags, "first"), holder.OpenFile("journal", e2e.AppendFlags)
+	lock := holder.StartWrite("lock", e2e.ExclusiveCreateFlags, "first")
+	journal := holder.OpenFile("journal", e2e.AppendFlags)
 	bystander := f.Hosts[0].StartWrite("bystander", os.O_WRONLY|os.O_CREATE, "kept")
 	f.ExpireLease(func() {
 		require.NoError(t, f.Hosts[1].StartWrite("lock", e2e.ExclusiveCreateFlags, "second").Close())
@@ -227,7 +230,8 @@ func TestCloseThatLearnsOfItsLostExclusiveNameFails(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Stores: 1})
 	var files []*fileagent.File
 	for index := range 8 {
-		files = append(files, f.StartProcess(0).StartWrite(fmt.Sprint("temporary-", index), e2e.ExclusiveCreateFlags, "unsaved"))
+		files = append(files,
+			f.StartProcess(0).StartWrite(fmt.Sprint("temporary-", index), e2e.ExclusiveCreateFlags, "unsaved"))
 	}
 	results := make(chan error, len(files))
 	f.ExpireLease(func() {

@@ -48,7 +48,8 @@ func TestFailedRenameDoesNotOutliveItsLock(t *testing.T) {
 	restoreLink := f.CutLink()
 	require.ErrorIs(t, holder.Rename(source, target), syscall.EIO)
 	f.WaitUntil(func() error { return lock.Unlock(e2e.ExclusiveFlock) })
-	require.NoError(t, errors.Join(successorLock.Lock(e2e.ExclusiveFlock), document.WriteAll([]byte("successor")), document.Close()))
+	require.NoError(t,
+		errors.Join(successorLock.Lock(e2e.ExclusiveFlock), document.WriteAll([]byte("successor")), document.Close()))
 	restoreLink()
 	f.WaitForTree(e2e.Tree{source: "old", target: "successor", lockPath: "old"})
 }
@@ -100,7 +101,8 @@ func TestLocksExpireAndRenewWhileOtherShardsAreDown(t *testing.T) {
 	f.Hosts[1].MustWriteFile(source, "lock")
 	require.NoError(t, f.Hosts[1].OpenFile(source, os.O_RDWR).Lock(e2e.ExclusiveFlock))
 	require.NoError(t, f.Hosts[2].Rename(source, directory+"/live")) // The old shard stops before it can tell the holder.
-	killed, live := f.Hosts[2].OpenFile(directory+"/killed", os.O_RDONLY), f.Hosts[2].OpenFile(directory+"/live", os.O_RDONLY)
+	killed := f.Hosts[2].OpenFile(directory+"/killed", os.O_RDONLY)
+	live := f.Hosts[2].OpenFile(directory+"/live", os.O_RDONLY)
 	require.NoError(t, f.Hosts[0].OpenFile(directory+"/killed", os.O_RDWR).Lock(e2e.ExclusiveFlock))
 
 	f.Cluster.Gateways[0].Kill()

@@ -36,7 +36,8 @@ func TestLockOfOldDescriptorFailsAfterObjectDelete(t *testing.T) {
 	for _, name := range []string{"locked", "never-locked", "unlinked"} {
 		f.ImportObject(name, "old")
 	}
-	locked, neverLocked, unlinked := f.Hosts[0].OpenFile("locked", os.O_RDWR), f.Hosts[0].OpenFile("never-locked", os.O_RDWR), f.Hosts[0].OpenFile("unlinked", os.O_RDWR)
+	locked, neverLocked, unlinked := f.Hosts[0].OpenFile("locked", os.O_RDWR), f.Hosts[0].OpenFile("never-locked",
+		os.O_RDWR), f.Hosts[0].OpenFile("unlinked", os.O_RDWR)
 	require.NoError(t, errors.Join(locked.Lock(e2e.ExclusiveFlock), locked.Unlock(e2e.ExclusiveFlock)))
 	for _, name := range []string{"locked", "never-locked"} {
 		f.DeleteObject(name)

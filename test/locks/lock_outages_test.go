@@ -47,8 +47,8 @@ assert os.strerror(ctypes.get_errno()) == "Interrupted system call", ctypes.get_
 	}
 }
 
-// closeAfterLostLock runs firstCall, which must fail, on a descriptor whose lock has expired. It then closes the descriptor
-// as Java does, only after a successful unlock, and returns the error of the program's next write.
+// closeAfterLostLock runs firstCall, which must fail, on a descriptor whose lock has expired. It then closes the
+// descriptor as Java does, only after a successful unlock, and returns the error of the program's next write.
 func closeAfterLostLock(t *testing.T, firstCall string) error {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
 	f.Hosts[0].MustWriteFile("doc", "base")

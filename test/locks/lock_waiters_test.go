@@ -66,7 +66,8 @@ assert open(os.environ["other"] + "/x.dat").read() == "new"`))
 	require.NoError(t, errors.Join(index.Unlock(firstByte), <-result))
 }
 
-// The home of a lease is random. Each holder is cut off from one gateway and locks a file of another, so about a third lose their lease.
+// The home of a lease is random. Each holder is cut off from one gateway and locks a file of another, so about a third
+// lose their lease.
 func TestReadFailsUnderLockThatTheHomeOfItsLeaseHasFreed(t *testing.T) {
 	const holderCount = 12
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Stores: 1, Hosts: holderCount + 1})
@@ -77,10 +78,12 @@ func TestReadFailsUnderLockThatTheHomeOfItsLeaseHasFreed(t *testing.T) {
 		path, blocked := fmt.Sprint(directories[(host+1)%3], "/doc-", host), f.Cluster.Gateways[host%3:][:1]
 		successor.MustWriteFile(path, "old")
 		held, next := f.Hosts[host].OpenFile(path, os.O_RDWR), f.StartProcess(holderCount).OpenFile(path, os.O_RDWR)
-		require.NoError(t, errors.Join(held.Lock(e2e.ExclusiveFlock), f.Cluster.Hosts[host].SetBlockedPeers(t.Context(), blocked, blocked)))
+		require.NoError(t,
+			errors.Join(held.Lock(e2e.ExclusiveFlock), f.Cluster.Hosts[host].SetBlockedPeers(t.Context(), blocked, blocked)))
 		holders.Go(func() error {
 			// A holder that keeps its lock for two lease durations has a home that it can reach.
-			for deadline := time.Now().Add(20 * time.Second); next.Lock(e2e.NonBlockingFlock) != nil; time.Sleep(e2e.PollInterval) {
+			for deadline := time.Now().
+				Add(20 * time.Second); next.Lock(e2e.NonBlockingFlock) != nil; time.Sleep(e2e.PollInterval) {
 				if time.Now().After(deadline) {
 					return nil
 				}

@@ -30,9 +30,11 @@ func TestRenameThatLosesToAPutTakesItsLockToTheName(t *testing.T) {
 		"same directory":  {"tmp", "true", e2e.Tree{"doc": "object"}},
 		"other directory": {"other/tmp", "true", e2e.Tree{"doc": "object"}},
 		"edited object":   {"tmp", "printf edit >> doc", e2e.Tree{"doc": "objectedit"}},
-		"large edit":      {"tmp", "head -c 300000 /dev/zero | tr '\\0' x > doc", e2e.Tree{"doc": strings.Repeat("x", 300000)}},
-		"linked object":   {"tmp", "ln doc link", e2e.Tree{"doc": "object", "link": "object"}},
-		"linked source":   {"tmp", "ln tmp link", e2e.Tree{"doc": "object", "link": "new"}},
+		"large edit": {
+			"tmp", "head -c 300000 /dev/zero | tr '\\0' x > doc", e2e.Tree{"doc": strings.Repeat("x", 300000)},
+		},
+		"linked object": {"tmp", "ln doc link", e2e.Tree{"doc": "object", "link": "object"}},
+		"linked source": {"tmp", "ln tmp link", e2e.Tree{"doc": "object", "link": "new"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := e2e.UseSharedCluster(t)
@@ -51,7 +53,8 @@ func TestRenameThatLosesToAPutTakesItsLockToTheName(t *testing.T) {
 			f.WaitForTree(expected)
 
 			require.NoError(t, errors.Join(file.WriteRange(0, []byte("NEW")), file.Close()))
-			require.NoError(t, errors.Join(rival.Lock(e2e.ExclusiveFlock), rival.Truncate(0), rival.WriteRange(0, []byte("next")), rival.Close()))
+			require.NoError(t,
+				errors.Join(rival.Lock(e2e.ExclusiveFlock), rival.Truncate(0), rival.WriteRange(0, []byte("next")), rival.Close()))
 			expected["doc"] = "next"
 			// The PUT has separated the name from the inode, as if it had followed the rename.
 			if expected["link"] == "new" {
@@ -72,7 +75,10 @@ func TestWaiterSeesThatALockedRenameHasReplacedItsFile(t *testing.T) {
 		"plain source":  {"true", e2e.Tree{"doc": "object"}},
 		"linked source": {"ln tmp link", e2e.Tree{"doc": "object", "link": "new"}},
 		"both linked":   {"ln tmp link; ln doc other", e2e.Tree{"doc": "object", "link": "new", "other": "object"}},
-		"edited object": {"ln tmp link; head -c 300000 /dev/zero | tr '\\0' x >> doc", e2e.Tree{"doc": "object" + strings.Repeat("x", 300000), "link": "new"}},
+		"edited object": {
+			"ln tmp link; head -c 300000 /dev/zero | tr '\\0' x >> doc",
+			e2e.Tree{"doc": "object" + strings.Repeat("x", 300000), "link": "new"},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
@@ -99,7 +105,8 @@ func TestWaiterSeesThatALockedRenameHasReplacedItsFile(t *testing.T) {
 			expected["doc.conflict"] = "new"
 			f.WaitForTree(expected)
 
-			require.NoError(t, errors.Join(renamed.Close(), reopened.Lock(e2e.ExclusiveFlock), reopened.WriteRange(0, []byte("O")), reopened.Close()))
+			require.NoError(t, errors.Join(renamed.Close(), reopened.Lock(e2e.ExclusiveFlock),
+				reopened.WriteRange(0, []byte("O")), reopened.Close()))
 			expected["doc"] = "O" + expected["doc"][1:]
 			f.WaitForTree(expected)
 		})

@@ -28,7 +28,8 @@ os.fsync(second)
 os.close(second)
 ` + variant.writeRecord + `
 os.fsync(first)
-require_equal((os.pread(first, 9, 0), os.fstat(first).st_size), (b"` + variant.expected + `", len("` + variant.expected + `")))`)
+require_equal((os.pread(first, 9, 0), os.fstat(first).st_size), (b"` + variant.expected + `", len("` +
+				variant.expected + `")))`)
 			f.WaitForTree(e2e.Tree{"table": variant.expected})
 		})
 	}

@@ -30,7 +30,8 @@ func TestStaleUnlinkKeepsThePutThatWonALockedRename(t *testing.T) {
 			createLockedFile(f, "tmp")
 			f.Hosts[0].RunScript(script)
 			f.ImportObject("doc", "object")
-			require.NoError(t, errors.Join(f.Hosts[1].OpenFile("doc", os.O_RDONLY).Lock(e2e.ExclusiveFlock), f.Hosts[0].Rename("tmp", "doc"), archiver.Unlink("doc")))
+			require.NoError(t, errors.Join(f.Hosts[1].OpenFile("doc", os.O_RDONLY).Lock(e2e.ExclusiveFlock),
+				f.Hosts[0].Rename("tmp", "doc"), archiver.Unlink("doc")))
 			f.Hosts[0].RunScript("grep -qx object doc.conflict-*")
 		})
 	}

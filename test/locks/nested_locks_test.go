@@ -13,7 +13,8 @@ import (
 
 func TestOnlyANestedSharedLockPassesAWaitingWriter(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
-	const nestedRequest = `until test -e queued; do sleep 0.1; done; flock -s -w 20 doc touch nested; until test -e end; do sleep 0.1; done`
+	const nestedRequest = `until test -e queued; do sleep 0.1; done; flock -s -w 20 doc touch nested; ` +
+		`until test -e end; do sleep 0.1; done`
 	for _, script := range []string{
 		"flock -s doc sh -c 'touch held; " + nestedRequest + "'",
 		"exec 9< doc; flock -s 9; touch held; " + nestedRequest,

@@ -70,7 +70,8 @@ func TestLocksCoverBothNamesOfSeparatedLinkUntilReleased(t *testing.T) {
 				require.NoError(t, holder.Unlock(sharedFlock))
 			}
 			require.NoError(t, <-result)
-			require.NoError(t, errors.Join(other.Lock(e2e.NonBlockingFlock), waiter.Unlock(e2e.ExclusiveFlock), doc.Lock(e2e.NonBlockingFlock)))
+			require.NoError(t,
+				errors.Join(other.Lock(e2e.NonBlockingFlock), waiter.Unlock(e2e.ExclusiveFlock), doc.Lock(e2e.NonBlockingFlock)))
 		})
 	}
 }

@@ -57,7 +57,9 @@ for child in writers: os.kill(child, signal.SIGKILL)`, filepath.Join(host.MountP
 
 	granted := strings.Fields(f.Hosts[0].RunScript("basename -s .granted *.granted"))
 	for _, name := range granted {
-		require.ErrorIs(t, f.Hosts[0].OpenFile(name, os.O_RDWR).Lock(fileagent.Lock{Kind: fileagent.Flock, IsNonBlocking: true}), syscall.EAGAIN, name)
+		require.ErrorIs(t, f.Hosts[0].OpenFile(name, os.O_RDWR).Lock(fileagent.Lock{
+			Kind: fileagent.Flock, IsNonBlocking: true,
+		}), syscall.EAGAIN, name)
 	}
 	f.Hosts[0].MustWriteFile("end", "")
 	require.NoError(t, <-finished)

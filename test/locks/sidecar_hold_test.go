@@ -33,5 +33,7 @@ func TestAbsentHostKeepsBaseFromAdvanceUnderSidecarLock(t *testing.T) {
 		f.WaitForCollection(baseSize + 3)
 	})
 	require.ErrorIs(t, file.Close(), syscall.EIO, "the edit has lost to a file save")
-	f.WaitForTree(e2e.Tree{"doc": "other", "doc.lock": "lock", "unheld": "other", "doc.conflict": "edit" + base[len("edit"):]})
+	f.WaitForTree(e2e.Tree{
+		"doc": "other", "doc.lock": "lock", "unheld": "other", "doc.conflict": "edit" + base[len("edit"):],
+	})
 }

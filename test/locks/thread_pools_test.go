@@ -11,14 +11,23 @@ func TestWriteAfterStaleReadInAnotherThreadKeepsBothUpdates(t *testing.T) {
 		calls    string
 		expected e2e.Tree
 	}{
-		"overwritten":   {`read_in_pool(); os.pwrite(data, b"L", 0)`, e2e.Tree{"data": "Rbc", "data.conflict": "Lbc"}},
-		"after-fstat":   {`read_in_pool(); os.fstat(data); os.pwrite(data, b"L", 0)`, e2e.Tree{"data": "Rbc", "data.conflict": "Lbc"}},
-		"truncated":     {`read_in_pool(); os.ftruncate(data, 0); os.pwrite(data, b"L", 0)`, e2e.Tree{"data": "Rbc", "data.conflict": "L"}},
-		"old-size":      {`run_threads(lambda: os.lseek(data, 0, os.SEEK_END)); os.write(data, b"L")`, e2e.Tree{"data": "Rbc", "data.conflict": "RbL"}},
-		"read-again":    {`read_in_pool(); os.pread(data, 1, 0); os.pwrite(data, b"L", 0)`, e2e.Tree{"data": "Lbc"}},
-		"reopened":      {`read_file(f"/proc/self/fd/{data}"); os.pwrite(data, b"L", 2)`, e2e.Tree{"data": "RbL"}},
-		"fstat-in-pool": {`run_threads(lambda: os.fstat(data)); os.pwrite(data, b"L", 2)`, e2e.Tree{"data": "Rbc", "data.conflict": "RbL"}},
-		"current-byte":  {`read_in_pool(); os.pwrite(data, b"L", 1)`, e2e.Tree{"data": "RLc"}},
+		"overwritten": {`read_in_pool(); os.pwrite(data, b"L", 0)`, e2e.Tree{"data": "Rbc", "data.conflict": "Lbc"}},
+		"after-fstat": {
+			`read_in_pool(); os.fstat(data); os.pwrite(data, b"L", 0)`, e2e.Tree{"data": "Rbc", "data.conflict": "Lbc"},
+		},
+		"truncated": {
+			`read_in_pool(); os.ftruncate(data, 0); os.pwrite(data, b"L", 0)`, e2e.Tree{"data": "Rbc", "data.conflict": "L"},
+		},
+		"old-size": {
+			`run_threads(lambda: os.lseek(data, 0, os.SEEK_END)); os.write(data, b"L")`,
+			e2e.Tree{"data": "Rbc", "data.conflict": "RbL"},
+		},
+		"read-again": {`read_in_pool(); os.pread(data, 1, 0); os.pwrite(data, b"L", 0)`, e2e.Tree{"data": "Lbc"}},
+		"reopened":   {`read_file(f"/proc/self/fd/{data}"); os.pwrite(data, b"L", 2)`, e2e.Tree{"data": "RbL"}},
+		"fstat-in-pool": {
+			`run_threads(lambda: os.fstat(data)); os.pwrite(data, b"L", 2)`, e2e.Tree{"data": "Rbc", "data.conflict": "RbL"},
+		},
+		"current-byte": {`read_in_pool(); os.pwrite(data, b"L", 1)`, e2e.Tree{"data": "RLc"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := e2e.UseSharedCluster(t)
@@ -54,7 +63,9 @@ def increment_record(directory, table, record, counts):
 write_file(local + "index", b"")
 write_file(local + "table", bytes(8 * THREAD_COUNT))
 hosts = [(directory, os.open(directory + "table", os.O_RDWR), [0] * THREAD_COUNT) for directory in (local, remote)]
-run_threads(*(lambda host=host, record=record: increment_record(host[0], host[1], record, host[2]) for host in hosts for record in range(THREAD_COUNT)))
+run_threads(*(lambda host=host, record=record: increment_record(host[0], host[1], record, host[2]) for host in hosts
+    for record in range(THREAD_COUNT)))
 require_equal(sorted(os.listdir(local)), ["index", "table"])
-require_equal(list(struct.unpack(f"{THREAD_COUNT}q", read_file(local + "table"))), [sum(counts) for counts in zip(hosts[0][2], hosts[1][2])])`)
+require_equal(list(struct.unpack(f"{THREAD_COUNT}q", read_file(local + "table"))),
+    [sum(counts) for counts in zip(hosts[0][2], hosts[1][2])])`)
 }

@@ -14,7 +14,9 @@ import (
 
 func TestAuditLogHasTheCurrentPathAndTheUser(t *testing.T) {
 	logPath := filepath.Join(t.TempDir(), "audit.log")
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: append([]string{"--audit-log", logPath}, e2e.LongLease...)})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: append([]string{"--audit-log", logPath}, e2e.LongLease...),
+	})
 	f.RunPython(`
 import os, sys
 os.chdir(sys.argv[1])
@@ -28,7 +30,8 @@ for index in range(10):
 	records, err := os.ReadFile(logPath)
 	require.NoError(t, err)
 	requireRecord := func(action, directory string) {
-		require.Regexp(t, fmt.Sprintf(`%q.*"uid":"%d","path":"[^"]*/%s/a/b/c/d/doc"`, action, os.Getuid(), directory), string(records))
+		require.Regexp(t, fmt.Sprintf(`%q.*"uid":"%d","path":"[^"]*/%s/a/b/c/d/doc"`, action, os.Getuid(), directory),
+			string(records))
 	}
 	for index := range 10 {
 		requireRecord("delete", fmt.Sprint("closed", index))

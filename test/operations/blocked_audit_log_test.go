@@ -18,7 +18,9 @@ import (
 
 func TestBlockedAuditLogStopsNoSaveAndLosesNoRecord(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "audit.log")
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: append([]string{"--audit-log", path}, e2e.LongLease...)})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: append([]string{"--audit-log", path}, e2e.LongLease...),
+	})
 	// The open of a FIFO blocks in the kernel, as a write to a frozen volume does.
 	require.NoError(t, syscall.Mkfifo(path+".fifo", 0o600))
 	require.NoError(t, os.Rename(path+".fifo", path))

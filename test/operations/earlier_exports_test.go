@@ -25,7 +25,8 @@ func TestRacesAreDecidedAcrossRecovery(t *testing.T) {
 	f.RunTool("recover", "--lost", "2,3")
 
 	f.WaitForOutput(f.Hosts[0], "touch probe && rm probe && stat -c %s scan", "6")
-	f.Hosts[0].RunScript("sleep 1.5; mv scan.tmp scan; mv log.1 log.2; mv log log.1") // A lookup of the last second can belong to the rename call.
+	// A lookup of the last second can belong to the rename call.
+	f.Hosts[0].RunScript("sleep 1.5; mv scan.tmp scan; mv log.1 log.2; mv log log.1")
 	f.Hosts[0].MustWriteFile("state", "new state")
 	f.Hosts[0].MustWriteFile("edited", "stale")
 	require.NoError(t, f.SyncAndCompare(e2e.Tree{
@@ -36,7 +37,8 @@ func TestRacesAreDecidedAcrossRecovery(t *testing.T) {
 
 func TestRacesOfMovedDirectoriesAreDecidedAcrossRecovery(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
-	f.Hosts[0].RunScript("mkdir batch staging new current; for name in batch staging new current; do printf $name > $name/scan; done")
+	f.Hosts[0].RunScript(
+		"mkdir batch staging new current; for name in batch staging new current; do printf $name > $name/scan; done")
 	f.RunTool("sync", f.Directory)
 	f.Cluster.Gateways[1].Kill()
 	f.Cluster.Gateways[2].Kill()

@@ -15,7 +15,8 @@ import (
 
 // fillDisk writes the file name in the data directory of the first gateway until its tmpfs is full.
 func fillDisk(f *e2e.Fixture, name string) {
-	require.ErrorIs(f.T, os.WriteFile(filepath.Join(f.Cluster.Gateways[0].DataDirectory, name), make([]byte, 128<<20), 0o600), unix.ENOSPC)
+	require.ErrorIs(f.T,
+		os.WriteFile(filepath.Join(f.Cluster.Gateways[0].DataDirectory, name), make([]byte, 128<<20), 0o600), unix.ENOSPC)
 }
 
 // restartOnFullDisk returns a cluster whose one gateway has started on a full tmpfs.

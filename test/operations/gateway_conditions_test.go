@@ -21,7 +21,9 @@ import (
 )
 
 func TestRepairAvoidsGatewayWithFullDisk(t *testing.T) {
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 5, Hosts: 1, Stores: 1, GatewayArgs: []string{"--replicas=3", "--repair-delay=5s"}})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 5, Hosts: 1, Stores: 1, GatewayArgs: []string{"--replicas=3", "--repair-delay=5s"},
+	})
 	const fullIndex, lostIndex = 3, 4
 	before := f.WaitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy })
 	require.NoError(t, f.Cluster.Gateways[fullIndex].SetDiskFault(disk.Faults{Full: true, AllocatedSuffix: ".log"}))
@@ -29,17 +31,22 @@ func TestRepairAvoidsGatewayWithFullDisk(t *testing.T) {
 	f.Cluster.Gateways[lostIndex].Kill()
 	// A shard that has a replica on the lost gateway has two others, so a gateway with space can take it.
 	f.WaitForClusterStatus(func(report *admin.Status) bool {
-		return report.Nodes[lostIndex].ReplicaCount == 0 && report.Nodes[fullIndex].ReplicaCount <= before.Nodes[fullIndex].ReplicaCount
+		return report.Nodes[lostIndex].ReplicaCount == 0 &&
+			report.Nodes[fullIndex].ReplicaCount <= before.Nodes[fullIndex].ReplicaCount
 	})
 }
 
 func TestStatusIsNotHealthyBesideAnImpairedGateway(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
-	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Deny, AccessKeys: []string{f.Cluster.Gateways[2].AccessKey}}}})
+	f.SetStoreFaults(control.Faults{
+		Rules: []control.Rule{{Action: control.Deny, AccessKeys: []string{f.Cluster.Gateways[2].AccessKey}}},
+	})
 	waitForShardHandover(f, 2)
 	f.SetStoreFaults(control.Faults{})
 	report := f.WaitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy })
-	require.False(t, slices.ContainsFunc(report.Nodes, func(node shard.NodeOverview) bool { return node.Health == "impaired" }), "%+v", report.Nodes)
+	require.False(t, slices.ContainsFunc(report.Nodes, func(node shard.NodeOverview) bool {
+		return node.Health == "impaired"
+	}), "%+v", report.Nodes)
 }
 
 func TestStatusNamesTheExpiredCertificateOfAGateway(t *testing.T) {
@@ -64,7 +71,8 @@ func TestReadOnlyTLSDirectoryGetsNoCertificate(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, bundle.Save(tlsDirectory))
 	renewCertificate := func() (string, error) {
-		output, err := exec.CommandContext(t.Context(), f.Cluster.Config.Binary, "certificate", "renew", "--gateways", gateway.Address, "--tls-dir", tlsDirectory).CombinedOutput()
+		output, err := exec.CommandContext(t.Context(), f.Cluster.Config.Binary, "certificate", "renew", "--gateways",
+			gateway.Address, "--tls-dir", tlsDirectory).CombinedOutput()
 		return string(output), err
 	}
 	listSerials := func() []string {

@@ -59,7 +59,9 @@ func TestBothSidesConvergeWhileOneLinkIsCut(t *testing.T) {
 			f.WaitForClusterProblem("cannot connect to gateway")
 
 			require.NoError(t, f.Cluster.Gateways[first].SetBlockedPeers(t.Context(), nil, nil))
-			f.WaitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy && report.Nodes[2].LeaderCount > 0 })
+			f.WaitForClusterStatus(func(report *admin.Status) bool {
+				return report.IsHealthy && report.Nodes[2].LeaderCount > 0
+			})
 		})
 	}
 }
@@ -73,7 +75,8 @@ func TestCutLinkIsAvoidedWhileAllGatewaysAreImpaired(t *testing.T) {
 			f.ApplyToGateways(control.Rule{Action: control.Deny, Operations: []string{"GetObject"}})
 			f.WaitForClusterStatus(func(report *admin.Status) bool {
 				_, _ = f.Hosts[0].ReadFile("large") // shows the fault to the gateways
-				return strings.Count(report.FormatHealth(), "cannot download") == 3 && report.Nodes[first].LeaderCount > 0 && report.Nodes[2].LeaderCount > 0
+				return strings.Count(report.FormatHealth(), "cannot download") == 3 && report.Nodes[first].LeaderCount > 0 &&
+					report.Nodes[2].LeaderCount > 0
 			})
 			peers := f.Cluster.Gateways[2:]
 			require.NoError(t, f.Cluster.Gateways[first].SetBlockedPeers(t.Context(), peers, peers))
@@ -91,7 +94,8 @@ func TestLargeSaveAvoidsGatewayWithoutPeers(t *testing.T) {
 	// The host learns of the isolation of a gateway that leads its lease or its directory. One of three leads neither.
 	for index, gateway := range f.Cluster.Gateways {
 		f.WaitForClusterStatus(func(report *admin.Status) bool {
-			return report.IsHealthy && min(report.Nodes[0].LeaderCount, report.Nodes[1].LeaderCount, report.Nodes[2].LeaderCount) >= 3
+			return report.IsHealthy &&
+				min(report.Nodes[0].LeaderCount, report.Nodes[1].LeaderCount, report.Nodes[2].LeaderCount) >= 3
 		})
 		mount, err := f.Cluster.AddHost(t.Context())
 		require.NoError(t, err)
@@ -112,7 +116,11 @@ func TestReadsAvoidGatewayThatTheBucketRefuses(t *testing.T) {
 			content := e2e.GenerateContent(1, stripedFileBytes)
 			f.ImportObject("first", content)
 			f.ImportObject("second", content)
-			f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Deny, Operations: operations, AccessKeys: []string{f.Cluster.Gateways[2].AccessKey}}}})
+			f.SetStoreFaults(control.Faults{
+				Rules: []control.Rule{
+					{Action: control.Deny, Operations: operations, AccessKeys: []string{f.Cluster.Gateways[2].AccessKey}},
+				},
+			})
 			_, _ = f.Hosts[0].ReadFile("first") // shows the fault to the gateway
 			waitForShardHandover(f, 2)
 			f.Hosts[0].RequireContent("second", content)
@@ -125,12 +133,17 @@ func TestGatewayThatCannotUploadHandsOverItsShards(t *testing.T) {
 	for _, action := range []control.Action{control.Blackhole, control.Throttle} {
 		t.Run(string(action), func(t *testing.T) {
 			f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
-			rule := control.Rule{Action: action, Operations: []string{"PutObject", "UploadPart"}, AccessKeys: []string{f.Cluster.Gateways[2].AccessKey}}
+			rule := control.Rule{
+				Action: action, Operations: []string{"PutObject", "UploadPart"},
+				AccessKeys: []string{f.Cluster.Gateways[2].AccessKey},
+			}
 			f.SetStoreFaults(control.Faults{Rules: []control.Rule{rule}})
 			exchangeFiles(f, e2e.Tree{}, "during")
 			f.WaitForClusterProblem("gateway 3 cannot upload")
 			f.SetStoreFaults(control.Faults{})
-			f.WaitForClusterStatus(func(report *admin.Status) bool { return report.IsHealthy && report.Nodes[2].LeaderCount > 0 })
+			f.WaitForClusterStatus(func(report *admin.Status) bool {
+				return report.IsHealthy && report.Nodes[2].LeaderCount > 0
+			})
 		})
 	}
 }
@@ -147,7 +160,10 @@ func TestGatewayWithFullDiskAndWorkingLogHandsOverItsShards(t *testing.T) {
 
 func TestReadsAvoidGatewayWhoseDiskReadsBlock(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Stores: 1})
-	f.ApplyToGateways(control.Rule{Action: control.Throttle, KeyPrefix: f.Bucket.Prefix + "large", Operations: []string{"PutObject", "CreateMultipartUpload"}})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Throttle, KeyPrefix: f.Bucket.Prefix + "large",
+		Operations: []string{"PutObject", "CreateMultipartUpload"},
+	})
 	content := e2e.GenerateContent(1, stripedFileBytes)
 	f.Hosts[0].MustWriteFile("large", content)
 	f.RunTool("node", "wait")
@@ -180,7 +196,9 @@ func TestStatusReportsLateImports(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1})
 	f.PutObject("first", "imported")
 	f.WaitForTree(e2e.Tree{"first": "imported"})
-	f.ApplyToGateways(control.Rule{Action: control.Throttle, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Throttle, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix,
+	})
 	f.PutObject("second", "blocked")
 	report := f.WaitForClusterProblem("imports are")
 	require.Equal(t, "no", report.InSync.Value)
@@ -190,7 +208,9 @@ func TestStatusReportsLateImports(t *testing.T) {
 func TestGatewayWithSlowBucketRequestsHandsOverItsShards(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
 	f.WaitForClusterStatus(func(report *admin.Status) bool { return report.Nodes[2].LeaderCount > 0 })
-	delay := control.Rule{Action: control.Delay, Delay: 6 * time.Second, AccessKeys: []string{f.Cluster.Gateways[2].AccessKey}}
+	delay := control.Rule{
+		Action: control.Delay, Delay: 6 * time.Second, AccessKeys: []string{f.Cluster.Gateways[2].AccessKey},
+	}
 	f.SetStoreFaults(control.Faults{Rules: []control.Rule{delay}})
 	f.WaitForClusterProblem("gateway 3 has no contact")
 	waitForShardHandover(f, 2)
@@ -205,7 +225,10 @@ func TestGatewayWithSlowBucketRequestsHandsOverItsShards(t *testing.T) {
 
 func TestGatewayThatCannotListHandsOverItsShards(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
-	rule := control.Rule{Action: control.Deny, Operations: []string{"ListObjectsV2", "ListObjectVersions"}, AccessKeys: []string{f.Cluster.Gateways[2].AccessKey}}
+	rule := control.Rule{
+		Action: control.Deny, Operations: []string{"ListObjectsV2", "ListObjectVersions"},
+		AccessKeys: []string{f.Cluster.Gateways[2].AccessKey},
+	}
 	f.SetStoreFaults(control.Faults{Rules: []control.Rule{rule}})
 	exchangeFiles(f, e2e.Tree{}, "during")
 	f.WaitForClusterProblem("gateway 3 cannot list")
@@ -217,7 +240,11 @@ func TestGatewayThatCannotListHandsOverItsShards(t *testing.T) {
 
 func TestGatewayWithMostlyFailingRequestsRegainsNoShard(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
-	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Fail, Probability: 0.9, AccessKeys: []string{f.Cluster.Gateways[2].AccessKey}}}})
+	f.SetStoreFaults(control.Faults{
+		Rules: []control.Rule{
+			{Action: control.Fail, Probability: 0.9, AccessKeys: []string{f.Cluster.Gateways[2].AccessKey}},
+		},
+	})
 	f.WaitForClusterProblem("most bucket requests of gateway 3 fail")
 	waitForShardHandover(f, 2)
 	exchangeFiles(f, e2e.Tree{}, "during")
@@ -237,7 +264,9 @@ func TestGatewayWithoutBucketHandsOverToGatewaysThatCannotList(t *testing.T) {
 	for _, gateway := range []string{"1", "3"} {
 		f.WaitForClusterProblem("gateway " + gateway + " cannot list")
 	}
-	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Disconnect, AccessKeys: listings.AccessKeys[1:2]}, listings}})
+	f.SetStoreFaults(control.Faults{
+		Rules: []control.Rule{{Action: control.Disconnect, AccessKeys: listings.AccessKeys[1:2]}, listings},
+	})
 	waitForShardHandover(f, 1)
 	f.Hosts[0].RunScript("for index in {1..48}; do echo again >$index/second; done")
 }

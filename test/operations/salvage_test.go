@@ -25,7 +25,9 @@ func startLinkedFile(t *testing.T) (*e2e.Fixture, *e2e.StoreProxy) {
 func editAndExpireIncoming(f *e2e.Fixture, proxy *e2e.StoreProxy) {
 	versionID := *f.HeadObject("incoming").VersionId
 	file := f.Hosts[0].StartWrite("incoming", os.O_WRONLY, "new")
-	f.ApplyToGateways(control.Rule{Action: control.Throttle, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Throttle, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix,
+	})
 	require.NoError(f.T, file.Close())
 	require.NoError(f.T, f.Hosts[0].Unlink("incoming"))
 	// An export sends at most 3 HEAD requests and their hedges, so by then one of an earlier revision has failed.
@@ -45,8 +47,11 @@ func TestSalvageTakesUnchangedBytesFromTheIntactObject(t *testing.T) {
 
 func TestSalvageKeepsTheIntactObjectOfAnOlderRevision(t *testing.T) {
 	f, proxy := startLinkedFile(t)
-	file := f.Hosts[0].StartWrite("incoming", os.O_WRONLY, e2e.GenerateContent(1, 2<<20)) // A smaller export would be cached.
-	f.ApplyToGateways(control.Rule{Action: control.Throttle, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "doc"})
+	// A smaller export would be cached.
+	file := f.Hosts[0].StartWrite("incoming", os.O_WRONLY, e2e.GenerateContent(1, 2<<20))
+	f.ApplyToGateways(control.Rule{
+		Action: control.Throttle, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "doc",
+	})
 	require.NoError(t, file.Close())
 	f.RunTool("sync", f.Directory+"/incoming")
 	editAndExpireIncoming(f, proxy)

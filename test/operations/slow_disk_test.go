@@ -41,7 +41,9 @@ func TestImpairedGatewayHandsOverPastAPlannedLeaderWithASlowDisk(t *testing.T) {
 	startLogWrites(f)
 	require.NoError(t, f.Cluster.Gateways[2].SetDiskFault(disk.Faults{Delay: 500 * time.Millisecond}))
 	waitForShardHandover(f, 2)
-	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Blackhole, AccessKeys: []string{f.Cluster.Gateways[1].AccessKey}}}})
+	f.SetStoreFaults(control.Faults{
+		Rules: []control.Rule{{Action: control.Blackhole, AccessKeys: []string{f.Cluster.Gateways[1].AccessKey}}},
+	})
 	waitForShardHandover(f, 1)
 }
 

@@ -175,7 +175,8 @@ func TestOwnerThatAPrivateDirectoryExcludedReadsNoRetainedCopyAfterItsRemoval(t 
 	host, releaseExports := f.Hosts[0], f.HoldExports("")
 	host.RunScript(`mkdir -m 700 private; mkdir -m 777 public; touch {private/foreign,public/own}.log; chown 1001 */*.log`)
 	foreign := host.StartWrite("private/foreign.log", os.O_WRONLY, "secret")
-	host.RunScript(`exec 3< <(` + e2e.FormatAsUser(1001, `exec 4>> public/own.log; echo; while [ -e public ]; do sleep 0.1; done
+	host.RunScript(`exec 3< <(` +
+		e2e.FormatAsUser(1001, `exec 4>> public/own.log; echo; while [ -e public ]; do sleep 0.1; done
 		printf own >&4`) + `); read <&3; rm -r private public; cat <&3`)
 	require.NoError(t, foreign.Close())
 	releaseExports()

@@ -74,7 +74,8 @@ print(call_as_user(lambda: os.fchmod(descriptor, 0o600)))`))
 func TestCapabilitiesReplaceOwnership(t *testing.T) {
 	e2e.SkipUnlessRoot(t)
 	e2e.UseSharedCluster(t).Hosts[0].RunScript(`chmod 777 .
-		setpriv --reuid 1001 --regid 1001 --clear-groups --inh-caps +chown,+fowner,+dac_override --ambient-caps +chown,+fowner,+dac_override \
+		setpriv --reuid 1001 --regid 1001 --clear-groups --inh-caps +chown,+fowner,+dac_override \
+			--ambient-caps +chown,+fowner,+dac_override \
 			sh -ec 'echo content > file; chown 1002:1002 file; chmod 600 file; chown 1003 file; echo more >> file'
 		test "$(stat -c %u:%a file)" = 1003:600`)
 }
@@ -98,8 +99,12 @@ require_equal(read_file(remote + "document"), b"private content")`)
 
 func TestOpenChecksTheModeOfTheObjectThatItImports(t *testing.T) {
 	e2e.SkipUnlessRoot(t)
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: append([]string{"--scan-rate=1"}, e2e.LongLease...)})
-	flagsByName := map[string]string{"read": "os.O_RDWR | os.O_CREAT", "truncated": "os.O_WRONLY | os.O_CREAT | os.O_TRUNC"}
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, GatewayArgs: append([]string{"--scan-rate=1"}, e2e.LongLease...),
+	})
+	flagsByName := map[string]string{
+		"read": "os.O_RDWR | os.O_CREAT", "truncated": "os.O_WRONLY | os.O_CREAT | os.O_TRUNC",
+	}
 	for name := range flagsByName {
 		f.Hosts[1].RunScript("umask 0; echo -n public > " + name)
 		f.WaitForObject(name, "public")
@@ -107,7 +112,9 @@ func TestOpenChecksTheModeOfTheObjectThatItImports(t *testing.T) {
 	f.WaitForQueuedEvents(0)
 	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
 	for name, flags := range flagsByName {
-		f.PutObjectWithUserMetadata(name, "private", map[string]string{"file-owner": "0", "file-group": "0", "file-permissions": "0100600"})
+		f.PutObjectWithUserMetadata(name, "private", map[string]string{
+			"file-owner": "0", "file-group": "0", "file-permissions": "0100600",
+		})
 		f.RunPython(userPrelude + `require_equal(call_as_user(lambda: os.open("` + name + `", ` + flags + `)), errno.EACCES)`)
 		f.Hosts[1].RequireContent(name, "private")
 	}

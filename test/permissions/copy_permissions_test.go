@@ -46,7 +46,9 @@ func TestChownOfANewFileKeepsTheOwnerOfAnEarlierObject(t *testing.T) {
 	e2e.SkipUnlessRoot(t)
 	f := e2e.UseSharedCluster(t)
 	temporary := f.Hosts[0].StartWrite("temporary", os.O_WRONLY|os.O_CREATE, "edit")
-	f.PutObjectWithUserMetadata("doc", "object", map[string]string{"file-permissions": "0100600", "file-owner": "1001", "file-group": "1001"})
+	f.PutObjectWithUserMetadata("doc", "object", map[string]string{
+		"file-permissions": "0100600", "file-owner": "1001", "file-group": "1001",
+	})
 	f.WaitForOutput(f.Hosts[0], "stat -c '%u:%g %a' doc", "1001:1001 600")
 	require.NoError(t, temporary.Close())
 	f.Hosts[0].RunScript("rm doc; echo other > doc; chown 1002:500 doc; rm doc; mv temporary doc")

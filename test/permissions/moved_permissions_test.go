@@ -13,7 +13,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// startClusterWithUnreadPermissions imports "old/doc" and "old/private/", whose permissions are only in noncurrent versions.
+// startClusterWithUnreadPermissions imports "old/doc" and "old/private/", whose permissions are only in noncurrent
+// versions.
 func startClusterWithUnreadPermissions(t *testing.T) *e2e.Fixture {
 	f := e2e.StartClusterWithUnlistedDirectory(t)
 	f.PutObjectWithUserMetadata("old/doc", "first", e2e.PrivateFileMetadata)
@@ -30,7 +31,8 @@ func startClusterWithUnreadPermissions(t *testing.T) *e2e.Fixture {
 func requireUnreadPermissions(f *e2e.Fixture, directory string) {
 	f.T.Helper()
 	f.RequirePermissions(map[string]string{
-		directory + "/doc": "1001:1001 600", directory + "/private": "1001:1001 700", directory + "/private/doc": "1001:1001 600", directory + "/public": "0:0 644",
+		directory + "/doc": "1001:1001 600", directory + "/private": "1001:1001 700",
+		directory + "/private/doc": "1001:1001 600", directory + "/public": "0:0 644",
 	})
 }
 
@@ -74,7 +76,9 @@ func TestMovedObjectsTakeNoPermissionsFromThoseThatTheyReplace(t *testing.T) {
 	f.Hosts[0].RunScript("mv home/current home/former; mv home/next home/current")
 	release()
 	f.RunTool("sync", f.Directory)
-	expected := map[string]string{"home/current": "1001:1001 700", "home/current/doc": "1001:1001 600", "home/current/year": "1001:1001 700"}
+	expected := map[string]string{
+		"home/current": "1001:1001 700", "home/current/doc": "1001:1001 600", "home/current/year": "1001:1001 700",
+	}
 	f.RequirePermissions(expected)
 	f.StartSuccessorCluster()
 	f.RequirePermissions(expected)
@@ -88,7 +92,8 @@ func TestDrainStoresPermissionsThatNoHostHasRead(t *testing.T) {
 	requireUnreadPermissions(f, "old")
 }
 
-// putTwiceDuringFeedFault writes "doc" with permissions and then without any, and calls importKey before the fault ends.
+// putTwiceDuringFeedFault writes "doc" with permissions and then without any, and calls importKey before the fault
+// ends.
 func putTwiceDuringFeedFault(t *testing.T, fault control.FeedFaults, importKey func(*e2e.Fixture)) *e2e.Fixture {
 	f := e2e.StartSmallCluster(t)
 	f.ImportObject("doc", "public")
@@ -130,7 +135,9 @@ func TestLateEventOfAnOlderVersionRevertsNoChmod(t *testing.T) {
 			f.ImportObject("doc", "base")
 			f.RunTool("sync", f.Directory)
 			f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
-			f.PutObjectWithUserMetadata("doc", "first", map[string]string{"file-owner": "1001", "file-group": "1001", "file-permissions": "0100644"})
+			f.PutObjectWithUserMetadata("doc", "first", map[string]string{
+				"file-owner": "1001", "file-group": "1001", "file-permissions": "0100644",
+			})
 			f.PutObjectWithUserMetadata("doc", "second", map[string]string{"notes": strings.Repeat("x", 1950)})
 			importByOpen(f)
 			f.Hosts[0].RunScript("chmod 600 doc")
@@ -181,7 +188,9 @@ func TestSkippedVersionRevertsNoUnexportedPermissionChange(t *testing.T) {
 			if variant.key == "doc" { // With equal ETags, the second PUT could count as a copy in place.
 				firstBody, secondBody = "first", "second"
 			}
-			f.PutObjectWithUserMetadata("last/"+variant.key, firstBody, map[string]string{"file-owner": "0", "file-permissions": "0755"})
+			f.PutObjectWithUserMetadata("last/"+variant.key, firstBody, map[string]string{
+				"file-owner": "0", "file-permissions": "0755",
+			})
 			f.Hosts[0].RunScript("cd last; " + variant.changeScript)
 			f.PutObject("last/"+variant.key, secondBody)
 			if variant.key == "doc" {
@@ -205,7 +214,9 @@ func TestLateEventRestoresAGroupWritableMode(t *testing.T) {
 			createFile(f)
 			f.RunTool("sync", f.Directory)
 			f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
-			f.PutObjectWithUserMetadata("doc", "first", map[string]string{"file-owner": "1001", "file-group": "2000", "file-permissions": "0100660"})
+			f.PutObjectWithUserMetadata("doc", "first", map[string]string{
+				"file-owner": "1001", "file-group": "2000", "file-permissions": "0100660",
+			})
 			f.PutObject("doc", "second")
 			importByOpen(f)
 			f.PutObject("doc", "third")
@@ -239,7 +250,9 @@ func TestFirstAccessToANewPrefixWithoutAFeedKeepsPermissions(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			e2e.SkipUnlessRoot(t)
-			f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, e2e.LongLease...)})
+			f := e2e.StartPrivateCluster(t, devcluster.Config{
+				Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, e2e.LongLease...),
+			})
 			f.RunTool("sync", f.Directory)
 			f.PutObjectWithUserMetadata("claims/1/doc", "first", e2e.PrivateFileMetadata)
 			f.PutObject("claims/1/doc", "second")
@@ -269,14 +282,18 @@ func TestScanListsNoHistoryThatItsPageHas(t *testing.T) {
 
 func TestPurgeOfTheBaseAboveADeleteMarkerRevertsNoChmod(t *testing.T) {
 	f := e2e.StartSmallCluster(t)
-	for _, script := range []string{"echo earlier > doc", "rm doc", "echo public > doc; chmod 666 doc", "chown 1001:1001 doc; chmod 600 doc"} {
+	for _, script := range []string{
+		"echo earlier > doc", "rm doc", "echo public > doc; chmod 666 doc", "chown 1001:1001 doc; chmod 600 doc",
+	} {
 		f.Hosts[0].RunScript(script)
 		f.RunTool("sync", f.Directory)
 	}
 	base := f.HeadObject("doc").VersionId
 	f.Cluster.Gateways[0].Kill()
 	f.PutObject("doc", "private")
-	_, err := f.Bucket.SDK.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey("doc"), VersionId: base})
+	_, err := f.Bucket.SDK.DeleteObject(t.Context(), &s3.DeleteObjectInput{
+		Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey("doc"), VersionId: base,
+	})
 	require.NoError(t, err)
 	f.RestartFirstGateway()
 	f.WaitForOutput(f.Hosts[0], "cat doc", "private")

@@ -33,7 +33,8 @@ func TestPlainMarkerKeepsPermissionsThatNoGatewayHasRead(t *testing.T) {
 	}
 	f.Hosts = []*e2e.Process{f.StartProcess(0)}
 	f.RequirePermissions(map[string]string{
-		"unused/private": "1001:1001 700", "unused/private/doc": "1001:1001 600", "unused/plain": "0:0 755", "unused/plain/doc": "0:0 644",
+		"unused/private": "1001:1001 700", "unused/private/doc": "1001:1001 600", "unused/plain": "0:0 755",
+		"unused/plain/doc": "0:0 644",
 	})
 }
 
@@ -59,12 +60,16 @@ func TestMountRootFollowsItsPathAfterRmdir(t *testing.T) {
 
 func TestConflictCopyInASuccessorOfItsDirectoryIsPrivate(t *testing.T) {
 	f := e2e.UseSharedCluster(t)
-	for directory, script := range map[string]string{"reused": "rm -r reused; mkdir -m 755 reused", "restored": "rm -r restored"} {
-		f.Hosts[0].RunScript("mkdir -m 755 " + directory + "; echo -n old > " + directory + "/doc; chmod 644 " + directory + "/doc")
+	for directory, script := range map[string]string{
+		"reused": "rm -r reused; mkdir -m 755 reused", "restored": "rm -r restored",
+	} {
+		f.Hosts[0].RunScript("mkdir -m 755 " + directory + "; echo -n old > " + directory + "/doc; chmod 644 " +
+			directory + "/doc")
 		file := f.Hosts[0].StartWrite(directory+"/doc", os.O_WRONLY, "private")
 		f.Hosts[1].RunScript("chmod 700 " + directory + "; " + script)
 		require.NoError(t, file.Close())
-		require.Equal(t, "600\nprivate", f.Hosts[1].RunScript("cd "+directory+"; stat -c %a doc.conflict-*; cat doc.conflict-*"))
+		require.Equal(t, "600\nprivate",
+			f.Hosts[1].RunScript("cd "+directory+"; stat -c %a doc.conflict-*; cat doc.conflict-*"))
 	}
 }
 
@@ -98,7 +103,9 @@ func TestLateMarkerCorrectsTheLastKeyOfALargeDirectory(t *testing.T) {
 	f.RunTool("sync", f.Directory)
 	f.WaitForQueuedEvents(0)
 	f.WaitForMeasuredFeed() // Until then, lookups send the listings that the store holds.
-	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.Bucket.Prefix, KeySuffix: "/"}}
+	rules := []control.Rule{
+		{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.Bucket.Prefix, KeySuffix: "/"},
+	}
 	f.SetStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{LossRate: 1}})
 	f.PutObjectWithUserMetadata("large/", "", privateMarkerMetadata)
 	f.SetStoreFaults(control.Faults{Rules: rules})

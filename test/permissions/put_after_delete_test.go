@@ -27,7 +27,9 @@ func TestPutDirectlyAfterADeleteInheritsWhatDoesNotExposeTheFile(t *testing.T) {
 	expected := map[string]string{"replaced": "1002:1002 666"}
 	f.Hosts[0].RunScript("echo -n old > replaced; chown 1002:1002 replaced; chmod 666 replaced")
 	for _, c := range cases {
-		f.Hosts[0].RunScript(fmt.Sprintf("set -- %s %s %s; mkdir $1; echo -n old > $1/doc; chown $2 $1; chmod $3 $1; chown $4 $1/doc; chmod $5 $1/doc", c.name, c.directory, c.deleted))
+		f.Hosts[0].RunScript(
+			fmt.Sprintf("set -- %s %s %s; mkdir $1; echo -n old > $1/doc; chown $2 $1; chmod $3 $1; chown $4 $1/doc; "+
+				"chmod $5 $1/doc", c.name, c.directory, c.deleted))
 		expected[c.name+"/doc"] = c.expected
 	}
 	f.RunTool("sync", f.Directory)

@@ -24,7 +24,9 @@ func TestConflictCopyHasThePermissionsThatAnotherHostHasSet(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			e2e.SkipUnlessRoot(t)
 			f := e2e.UseSharedCluster(t)
-			f.PutObjectWithUserMetadata("doc", "base", map[string]string{"file-owner": "0", "file-group": "3000", "file-permissions": "0100660"})
+			f.PutObjectWithUserMetadata("doc", "base", map[string]string{
+				"file-owner": "0", "file-group": "3000", "file-permissions": "0100660",
+			})
 			f.RunTool("sync", f.Directory)
 			writer := f.Hosts[0].StartWrite("doc", os.O_WRONLY, "private")
 			f.Hosts[1].RunScript(variant.script)

@@ -12,12 +12,17 @@ import (
 
 func TestSquashedHostIgnoresCapabilities(t *testing.T) {
 	f := e2e.StartSmallCluster(t)
-	f.Hosts[0].RunScript(`mkdir -m 700 private; mkdir -m 1777 sticky; touch private/doc sticky/doc; echo -n text | tee secret shared
+	f.Hosts[0].RunScript(
+		`mkdir -m 700 private; mkdir -m 1777 sticky; touch private/doc sticky/doc; echo -n text | tee secret shared
 		chmod 600 secret; chown 0:2000 shared; chmod 660 shared`)
 	host := f.AddRestrictedHost(pki.Identity{RootSquash: true})
 	const capabilities = "+dac_override,+fowner,+chown"
-	const asUser = "LC_ALL=C setpriv --reuid 1002 --regid 1002 --groups 2000 --inh-caps " + capabilities + " --ambient-caps " + capabilities + " "
-	for _, command := range []string{"cat secret", "truncate -s 0 secret", "ls private", "cat private/doc", "rm secret", "rm sticky/doc", "chmod 666 secret", "chown 1002 secret"} {
+	const asUser = "LC_ALL=C setpriv --reuid 1002 --regid 1002 --groups 2000 --inh-caps " + capabilities +
+		" --ambient-caps " + capabilities + " "
+	for _, command := range []string{
+		"cat secret", "truncate -s 0 secret", "ls private", "cat private/doc", "rm secret", "rm sticky/doc",
+		"chmod 666 secret", "chown 1002 secret",
+	} {
 		output, err := host.TryScript(asUser + command)
 		require.Error(t, err, command)
 		require.Regexp(t, "(secret|private|doc)'?.*: (Permission denied|Operation not permitted)", output)

@@ -9,7 +9,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// The path local and descriptor belong to a file of user 1001 on one host, and the path remote to that file on another host.
+// The path local and descriptor belong to a file of user 1001 on one host, and the path remote to that file on another
+// host.
 const setuidPrelude = `
 import ctypes, os, sys
 local, remote = sys.argv[1] + "/tool", sys.argv[2] + "/tool"
@@ -28,8 +29,10 @@ func TestUnprivilegedWriterClearsSetuid(t *testing.T) {
 		"root":                   {`os.chmod(local, 0o6777); punch_hole(); os.write(descriptor, b"x")`, "6777"},
 		"write after chmod":      {`os.chmod(remote, 0o6755); os.seteuid(1002); os.write(descriptor, b"x")`, "755"},
 		"truncation after chmod": {`os.chmod(remote, 0o4755); os.seteuid(1002); os.ftruncate(descriptor, 1)`, "755"},
-		"outdated mode":          {`os.chmod(local, 0o4777); os.chmod(remote, 0o4700); os.seteuid(1002); os.write(descriptor, b"x")`, "700"},
-		"chmod after write":      {`os.seteuid(1001); os.write(descriptor, b"x"); os.fchmod(descriptor, 0o4755)`, "4755"},
+		"outdated mode": {
+			`os.chmod(local, 0o4777); os.chmod(remote, 0o4700); os.seteuid(1002); os.write(descriptor, b"x")`, "700",
+		},
+		"chmod after write": {`os.seteuid(1001); os.write(descriptor, b"x"); os.fchmod(descriptor, 0o4755)`, "4755"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := e2e.UseSharedCluster(t)
@@ -43,6 +46,7 @@ func TestSquashedRootClearsSetuid(t *testing.T) {
 	f := e2e.StartSmallCluster(t)
 	f.Hosts[0].RunScript("echo content | tee appended emptied truncated punched; chmod 4777 *")
 	host := f.AddRestrictedHost(pki.Identity{RootSquash: true})
-	host.RunScript("echo x >> appended; dd if=/dev/null of=emptied conv=fsync; dd if=/dev/null of=truncated bs=1 seek=1 conv=fsync; fallocate -p -l 2 punched")
+	host.RunScript("echo x >> appended; dd if=/dev/null of=emptied conv=fsync; " +
+		"dd if=/dev/null of=truncated bs=1 seek=1 conv=fsync; fallocate -p -l 2 punched")
 	require.Equal(t, "777\n777\n777\n777", f.Hosts[0].RunScript("stat -c %a *"))
 }

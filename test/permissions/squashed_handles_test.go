@@ -34,13 +34,16 @@ func TestSquashedHostSavesWhatItOpenedBeforeRootTookTheFile(t *testing.T) {
 	}
 	require.Equal(t, "secret123", f.Hosts[0].RunScript("cat work/rewritten work/rewritten.conflict-*"))
 	require.Equal(t, "123e secret 123e basesecret base23",
-		f.Hosts[0].RunScript("cd work; echo $(cat edited) $(cat raced) $(cat raced.conflict-*) $(cat log) $(cat log.conflict-*)"))
+		f.Hosts[0].RunScript(
+			"cd work; echo $(cat edited) $(cat raced) $(cat raced.conflict-*) $(cat log) $(cat log.conflict-*)"))
 }
 
 func TestSquashedHostRestoresItsPrunedDirectoryInOneOfRoot(t *testing.T) {
 	f := e2e.StartSmallCluster(t)
 	f.Hosts[0].RunScript("mkdir -m 755 spool")
-	f.PutObjectWithUserMetadata("spool/job/", "", map[string]string{"file-owner": "65534", "file-group": "65534", "file-permissions": "0040750"})
+	f.PutObjectWithUserMetadata("spool/job/", "", map[string]string{
+		"file-owner": "65534", "file-group": "65534", "file-permissions": "0040750",
+	})
 	f.RunTool("sync", f.Directory)
 	host := f.AddRestrictedHost(pki.Identity{RootSquash: true})
 	writer := host.StartWrite("spool/job/result", os.O_WRONLY|os.O_CREATE, "first")

@@ -21,14 +21,17 @@ func TestConflictCopyOfASquashedHostKeepsItsOwner(t *testing.T) {
 	f.Hosts[0].RunScript("rm -r removed")
 	require.NoError(t, replaced.Close())
 	require.NoError(t, removed.Close())
-	require.Equal(t, "0:0", f.Hosts[0].RunScript("stat -c %u:%g replaced.conflict-* removed removed/doc.conflict-* 2>&1 | sort -u"))
+	require.Equal(t, "0:0",
+		f.Hosts[0].RunScript("stat -c %u:%g replaced.conflict-* removed removed/doc.conflict-* 2>&1 | sort -u"))
 }
 
 func TestSquashedHostReusesARemovedNameInAStickyDirectory(t *testing.T) {
 	f := e2e.StartSmallCluster(t)
 	f.Hosts[0].RunScript("mkdir -m 1777 spool; touch spool/{file,directory,renamed}; chown 1001 spool/*")
 	host := f.AddRestrictedHost(pki.Identity{RootSquash: true})
-	for name, command := range map[string]string{"file": "touch", "directory": "mkdir", "renamed": "touch spool/new; mv spool/new"} {
+	for name, command := range map[string]string{
+		"file": "touch", "directory": "mkdir", "renamed": "touch spool/new; mv spool/new",
+	} {
 		reader := host.OpenFile("spool/"+name, os.O_RDONLY)
 		f.Hosts[0].RunScript("rm spool/" + name)
 		host.RunScript(command + " spool/" + name)

@@ -6,7 +6,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// The kernel checks the inode that its lookup found, and another host replaces that before the call reaches the gateway.
+// The kernel checks the inode that its lookup found, and another host replaces that before the call reaches the
+// gateway.
 func TestRacingCallsRespectTheStickyBit(t *testing.T) {
 	e2e.SkipUnlessRoot(t)
 	e2e.UseSharedCluster(t).RunPython(userPrelude + `
@@ -29,7 +30,8 @@ for index in range(40):
         os.close(reader)
         os.close(writer)
         assert result in (0, errno.EPERM), f"{name} gave errno {result}"
-        assert os.path.exists(remote + name) and read_file(remote + name) == b"root", f"user 1001 removed root's file {name}"
+        assert os.path.exists(remote + name) and read_file(remote + name) == b"root", \
+            f"user 1001 removed root's file {name}"
     if time.monotonic() > deadline:
         break`)
 }

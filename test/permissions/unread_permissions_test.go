@@ -43,7 +43,9 @@ func TestPutKeepsPermissionsThatNoGatewayHasRead(t *testing.T) {
 
 func TestLongUnreadHistoryKeepsPermissions(t *testing.T) {
 	f := e2e.StartClusterWithUnlistedDirectory(t)
-	f.PutObjectWithUserMetadata("unused/private", "first", map[string]string{"file-owner": "1001", "file-group": "2000", "file-permissions": "0100600"})
+	f.PutObjectWithUserMetadata("unused/private", "first", map[string]string{
+		"file-owner": "1001", "file-group": "2000", "file-permissions": "0100600",
+	})
 	for range 70 {
 		f.PutObject("unused/private", "later")
 		f.PutObject("unused/plain", "later")

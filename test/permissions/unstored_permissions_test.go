@@ -14,7 +14,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// overwritePrivateFile leaves a 1001:1001 0600 file whose permissions no version stores. It first overwrites others alike.
+// overwritePrivateFile leaves a 1001:1001 0600 file whose permissions no version stores. It first overwrites others
+// alike.
 func overwritePrivateFile(f *e2e.Fixture, name string, others ...string) {
 	f.Hosts[0].RunScript("echo -n old > " + name + "; chown 1001:1001 " + name + "; chmod 600 " + name)
 	f.RunTool("drain")
@@ -23,7 +24,9 @@ func overwritePrivateFile(f *e2e.Fixture, name string, others ...string) {
 	for _, key := range append(others, name) {
 		f.ImportObject(key, "newer")
 		for _, version := range versions[key] {
-			_, err := f.Bucket.SDK.DeleteObject(f.T.Context(), &s3.DeleteObjectInput{Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), VersionId: &version.ID})
+			_, err := f.Bucket.SDK.DeleteObject(f.T.Context(), &s3.DeleteObjectInput{
+				Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), VersionId: &version.ID,
+			})
 			require.NoError(f.T, err)
 		}
 	}
@@ -32,7 +35,8 @@ func overwritePrivateFile(f *e2e.Fixture, name string, others ...string) {
 func TestNewClusterHasThePermissionsOfADrainedOne(t *testing.T) {
 	f := e2e.StartSmallCluster(t)
 	overwritePrivateFile(f, "overwritten")
-	f.Hosts[0].RunScript("chown 1000:2000 ..; chmod 750 ..; mkdir -m 700 inbox opened; chown 1001:1001 inbox opened; mkdir -m 755 closed")
+	f.Hosts[0].RunScript(
+		"chown 1000:2000 ..; chmod 750 ..; mkdir -m 700 inbox opened; chown 1001:1001 inbox opened; mkdir -m 755 closed")
 	for _, key := range []string{"inbox/claim/photo", "inbox/doc", "opened/doc", "closed/doc"} {
 		f.ImportObject(key, "body")
 	}
@@ -54,7 +58,9 @@ func TestNewClusterHasThePermissionsOfADrainedOne(t *testing.T) {
 func waitForStoredMode(f *e2e.Fixture, names ...string) {
 	for _, name := range names {
 		f.WaitUntil(func() error {
-			object, err := f.Bucket.SDK.HeadObject(f.T.Context(), &s3.HeadObjectInput{Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(name)})
+			object, err := f.Bucket.SDK.HeadObject(f.T.Context(), &s3.HeadObjectInput{
+				Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(name),
+			})
 			if err == nil && object.Metadata["file-permissions"] == "" {
 				return fmt.Errorf("object %q has no permissions", name)
 			}
@@ -65,7 +71,9 @@ func waitForStoredMode(f *e2e.Fixture, names ...string) {
 
 func TestKeptPermissionsReachTheBucketWithoutADrain(t *testing.T) {
 	e2e.SkipUnlessRoot(t)
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: append([]string{"--permission-check-interval=3s"}, e2e.LongLease...)})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: append([]string{"--permission-check-interval=3s"}, e2e.LongLease...),
+	})
 	f.Hosts[0].RunScript("echo -n old > public; chown 1001:1001 public; chmod 644 public")
 	overwritePrivateFile(f, "overwritten", "public")
 	require.Equal(t, 1, countPermissionRecords(f), "the loss of its owner does not expose the public file")
@@ -87,7 +95,8 @@ func TestInheritedPermissionsReachTheBucketWithoutADrain(t *testing.T) {
 	})
 	f.StartSuccessorCluster()
 	f.RequirePermissions(map[string]string{
-		"claim": "1001:1001 700", "claim/photo": "1001:1001 600", "opened/doc": "1001:1001 600", "opened/year": "1001:1001 700", "opened/year/doc": "1001:1001 600",
+		"claim": "1001:1001 700", "claim/photo": "1001:1001 600", "opened/doc": "1001:1001 600",
+		"opened/year": "1001:1001 700", "opened/year/doc": "1001:1001 600",
 	})
 }
 
@@ -99,10 +108,14 @@ func TestObjectInAnArchiveTierIsNotCopiedForItsPermissions(t *testing.T) {
 	f.Hosts[0].RunScript("chmod 755 opened")
 	require.NotContains(t, f.RunTool("drain"), "opened/doc")
 	require.Len(t, f.ReadAllVersions()["opened/doc"], 1)
-	records, err := f.Bucket.SDK.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: f.Bucket.Bucket, Prefix: new(bucket.ReservedPrefix + "permissions/")})
+	records, err := f.Bucket.SDK.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{
+		Bucket: f.Bucket.Bucket, Prefix: new(bucket.ReservedPrefix + "permissions/"),
+	})
 	require.NoError(t, err)
 	require.Len(t, records.Contents, 1, "drain may omit the object only if a record has its permissions")
-	record, err := f.Bucket.SDK.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.Bucket.Bucket, Key: records.Contents[0].Key})
+	record, err := f.Bucket.SDK.HeadObject(t.Context(), &s3.HeadObjectInput{
+		Bucket: f.Bucket.Bucket, Key: records.Contents[0].Key,
+	})
 	require.NoError(t, err)
 	require.Equal(t, "0100600", record.Metadata["file-permissions"])
 }
@@ -112,7 +125,8 @@ func TestNewClusterHasThePermissionsOfAnArchivedObject(t *testing.T) {
 	f.Hosts[0].RunScript("mkdir -m 700 opened; chown 1001:1001 opened")
 	putArchived := func(key string) {
 		_, err := f.Bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
-			Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), Body: strings.NewReader("body"), StorageClass: types.StorageClassGlacier,
+			Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), Body: strings.NewReader("body"),
+			StorageClass: types.StorageClassGlacier,
 		})
 		require.NoError(t, err)
 	}

@@ -45,7 +45,8 @@ func TestHeadResponseWithoutAHeaderIsCompletedFromAListing(t *testing.T) {
 	f.WaitForTree(expected)
 }
 
-// importByEvent calls write, and holds the scan until path exists, so that no listing supplies its size. It then runs sync.
+// importByEvent calls write, and holds the scan until path exists, so that no listing supplies its size. It then runs
+// sync.
 func importByEvent(f *e2e.Fixture, proxy *e2e.StoreProxy, path string, write func()) {
 	f.WaitForMeasuredFeed() // Until then, lookups send listings.
 	holdContext, releaseScan := context.WithCancel(f.T.Context())
@@ -78,7 +79,8 @@ func TestHeadResponseWithoutLengthOfAMarkerIsCompleted(t *testing.T) {
 	require.Equal(t, "body", f.Hosts[0].RunScript("find directory -type f -exec cat {} +"))
 }
 
-// SeaweedFS lists a PUT by its start. The proxy lists the PUT after the export below it, and has no conditional batch delete.
+// SeaweedFS lists a PUT by its start. The proxy lists the PUT after the export below it, and has no conditional batch
+// delete.
 func TestSaveIsKeptIfThePutThatReplacedItIsListedBelowIt(t *testing.T) {
 	f, proxy := e2e.StartProxiedCluster(t, "--queue-url=")
 	var slowVersion atomic.Pointer[string]
@@ -108,7 +110,9 @@ func TestSaveIsKeptIfThePutThatReplacedItIsListedBelowIt(t *testing.T) {
 	f.RestartFirstGateway()
 	f.Hosts[0].MustWriteFile("doc", "file")
 	f.WaitForObject("doc", "file")
-	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "doc"})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "doc",
+	})
 	slowVersion.Store(new(f.PutObject("doc", "slow")))
 	f.DeleteObject("doc")
 	f.SetStoreFaults(control.Faults{})

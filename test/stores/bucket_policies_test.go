@@ -17,7 +17,9 @@ import (
 
 func TestUnreadableObjectListsAndOnlyItsReadFails(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
-	f.ApplyToGateways(control.Rule{Action: control.Deny, Operations: []string{"HeadObject", "GetObject"}, KeyPrefix: f.Bucket.Prefix + "d/sealed"})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Deny, Operations: []string{"HeadObject", "GetObject"}, KeyPrefix: f.Bucket.Prefix + "d/sealed",
+	})
 	f.PutObject("d/open", "readable")
 	f.ImportObject("d/sealed", "secret")
 	f.ImportObject("d/open", "readable")
@@ -33,7 +35,9 @@ func TestBucketPolicyIsMetOrRefusedAtStart(t *testing.T) {
 	f.ImportObject("old", "from the service")
 	gateway := f.Cluster.Gateways[0]
 	gateway.Kill()
-	f.SetStoreFaults(control.Faults{Policy: control.Policy{RequireKMS: true, RequireConditionalWrites: true, RequireHeaderAuthentication: true}})
+	f.SetStoreFaults(control.Faults{
+		Policy: control.Policy{RequireKMS: true, RequireConditionalWrites: true, RequireHeaderAuthentication: true},
+	})
 	_ = gateway.Restart(t.Context()) // it can exit before or after it reports that it has started
 	f.WaitUntil(func() error {
 		if log := gateway.ReadLogTail(20); gateway.IsRunning() || !strings.Contains(log, "--sse") {
@@ -55,7 +59,8 @@ func TestObjectWithFullMetadataIsExported(t *testing.T) {
 	client, name := f.Bucket.SDK, f.Bucket.Bucket
 	metadata := map[string]string{"notes": strings.Repeat("n", 2040)}
 	_, err := client.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: name, Key: f.Bucket.GetFullKey("a"), Body: strings.NewReader("1"), Metadata: metadata, CacheControl: aws.String("no-store"),
+		Bucket: name, Key: f.Bucket.GetFullKey("a"), Body: strings.NewReader("1"), Metadata: metadata,
+		CacheControl: aws.String("no-store"),
 	})
 	require.NoError(t, err)
 	f.WaitForTree(e2e.Tree{"a": "1"})

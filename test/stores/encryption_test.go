@@ -21,7 +21,8 @@ func TestRenameOverAnObjectKeepsTheSpecificKMSKey(t *testing.T) {
 	f, _ := e2e.StartProxiedCluster(t, "--sse=aws:kms", "--sse-kms-key-id=default-key")
 	expected := e2e.Tree{}
 	for name, keys := range map[string]struct{ source, target string }{
-		"plain-target": {"claims-key", ""}, "default-target": {"claims-key", "default-key"}, "other-target": {"claims-key", "other-key"},
+		"plain-target": {"claims-key", ""}, "default-target": {"claims-key", "default-key"},
+		"other-target": {"claims-key", "other-key"},
 		"plain-source": {"", "claims-key"}, "default-source": {"default-key", "claims-key"},
 	} {
 		for path, kmsKey := range map[string]string{name + ".new": keys.source, name: keys.target} {
@@ -57,15 +58,18 @@ func TestStoreThatCorruptsCopiedPartsGetsEveryByte(t *testing.T) {
 			return
 		}
 		key := strings.TrimPrefix(request.URL.Path, "/"+*f.Bucket.Bucket+"/")
-		head, err := f.Bucket.SDK.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.Bucket.Bucket, Key: &key, VersionId: aws.String(source.Query().Get("versionId"))})
+		head, err := f.Bucket.SDK.HeadObject(t.Context(), &s3.HeadObjectInput{
+			Bucket: f.Bucket.Bucket, Key: &key, VersionId: aws.String(source.Query().Get("versionId")),
+		})
 		if err != nil || head.ServerSideEncryption == "" {
 			proxy.Store.ServeHTTP(writer, request)
 			return
 		}
 		number, _ := strconv.ParseInt(query.Get("partNumber"), 10, 32)
 		part, err := f.Bucket.SDK.UploadPart(t.Context(), &s3.UploadPartInput{
-			Bucket: f.Bucket.Bucket, Key: &key, UploadId: aws.String(query.Get("uploadId")), PartNumber: aws.Int32(int32(number)),
-			Body: strings.NewReader(strings.Repeat("?", int(*head.ContentLength))),
+			Bucket: f.Bucket.Bucket, Key: &key, UploadId: aws.String(query.Get("uploadId")),
+			PartNumber: aws.Int32(int32(number)),
+			Body:       strings.NewReader(strings.Repeat("?", int(*head.ContentLength))),
 		})
 		if err == nil {
 			_, _ = fmt.Fprintf(writer, "<CopyPartResult><ETag>%s</ETag></CopyPartResult>", *part.ETag)
@@ -74,7 +78,8 @@ func TestStoreThatCorruptsCopiedPartsGetsEveryByte(t *testing.T) {
 	f.RestartFirstGateway()
 	body := e2e.GenerateContent(1, 9<<20)
 	_, err := f.Bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey("scan"), Body: strings.NewReader(body), ServerSideEncryption: types.ServerSideEncryptionAes256,
+		Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey("scan"), Body: strings.NewReader(body),
+		ServerSideEncryption: types.ServerSideEncryptionAes256,
 	})
 	require.NoError(t, err)
 	require.NoError(t, f.Hosts[0].StartWrite("scan", os.O_WRONLY|os.O_APPEND, "zz").Close())
@@ -82,7 +87,8 @@ func TestStoreThatCorruptsCopiedPartsGetsEveryByte(t *testing.T) {
 	require.NoError(t, f.CompareBothSides(e2e.Tree{"scan": body + "zz"}))
 }
 
-// The proxy behaves as MinIO does: it ignores the condition of a delete, and HEAD gives an encrypted marker a longer ETag.
+// The proxy behaves as MinIO does: it ignores the condition of a delete, and HEAD gives an encrypted marker a longer
+// ETag.
 func TestEncryptedMarkerIsDeleted(t *testing.T) {
 	f, proxy := e2e.StartProxiedCluster(t, "--queue-url=")
 	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {

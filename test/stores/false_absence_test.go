@@ -29,8 +29,11 @@ func TestFalseNotFoundDeletesNothing(t *testing.T) {
 			for _, key := range []string{"edited", "rewritten", "moving"} {
 				f.ImportObject(key, "0123456789")
 			}
-			edited, rewritten := f.Hosts[0].StartWrite("edited", os.O_WRONLY, "new"), f.Hosts[0].StartWrite("rewritten", os.O_WRONLY|os.O_TRUNC, "new")
-			f.ApplyToGateways(control.Rule{Action: control.Throttle, Operations: []string{"GetObject", "PutObject", "CopyObject"}})
+			edited := f.Hosts[0].StartWrite("edited", os.O_WRONLY, "new")
+			rewritten := f.Hosts[0].StartWrite("rewritten", os.O_WRONLY|os.O_TRUNC, "new")
+			f.ApplyToGateways(control.Rule{
+				Action: control.Throttle, Operations: []string{"GetObject", "PutObject", "CopyObject"},
+			})
 			require.NoError(t, edited.Close())
 			require.NoError(t, rewritten.Close())
 			require.NoError(t, f.Hosts[0].Rename("moving", "moved"))

@@ -27,7 +27,9 @@ func TestObjectsWithUnusualHeadersAreExported(t *testing.T) {
 	tagsByKey := map[string][]types.Tag{}
 	for key, text := range map[string]string{"tags-with-slashes": "/", "tags-with-umlauts": "ü"} {
 		for index := range 10 {
-			tagsByKey[key] = append(tagsByKey[key], types.Tag{Key: aws.String(fmt.Sprint(index, strings.Repeat(text, 60))), Value: aws.String(strings.Repeat(text, 250))})
+			tagsByKey[key] = append(tagsByKey[key], types.Tag{
+				Key: aws.String(fmt.Sprint(index, strings.Repeat(text, 60))), Value: aws.String(strings.Repeat(text, 250)),
+			})
 		}
 		f.PutObject(key, "old")
 		_, err := f.Bucket.SDK.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{
@@ -46,7 +48,9 @@ func TestObjectsWithUnusualHeadersAreExported(t *testing.T) {
 	f.RunTool("sync", f.Directory)
 	require.Equal(t, values["long"], f.HeadObject("long").Metadata["note"])
 	for key, tags := range tagsByKey {
-		output, err := f.Bucket.SDK.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key)})
+		output, err := f.Bucket.SDK.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{
+			Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key),
+		})
 		require.NoError(t, err)
 		require.ElementsMatch(t, tags, output.TagSet)
 	}
@@ -74,10 +78,13 @@ func TestRenameOfRestoredObjectStaysReadable(t *testing.T) {
 func TestDigestOfOldBytesIsNotInherited(t *testing.T) {
 	f := e2e.UseSharedCluster(t)
 	for _, key := range []string{"edited", "replaced", "renamed"} {
-		f.PutObjectWithUserMetadata(key, "old", map[string]string{"md5chksum": "FJYD5sA1FjYqjaI/Yk25RQ==", "mtime": "1700000000.5", "adjuster": "17"})
+		f.PutObjectWithUserMetadata(key, "old", map[string]string{
+			"md5chksum": "FJYD5sA1FjYqjaI/Yk25RQ==", "mtime": "1700000000.5", "adjuster": "17",
+		})
 	}
 	f.WaitForTree(e2e.Tree{"edited": "old", "replaced": "old", "renamed": "old"})
-	f.Hosts[0].RunScript("printf n | dd of=edited conv=notrunc; printf new > new.tmp; mv new.tmp replaced; mv renamed moved")
+	f.Hosts[0].RunScript(
+		"printf n | dd of=edited conv=notrunc; printf new > new.tmp; mv new.tmp replaced; mv renamed moved")
 	f.WaitForTree(e2e.Tree{"edited": "nld", "replaced": "new", "moved": "old"})
 	for key, body := range map[string]string{"edited": "nld", "replaced": "new", "moved": "old"} {
 		metadata, digest := f.HeadObject(key).Metadata, md5.Sum([]byte(body))

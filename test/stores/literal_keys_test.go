@@ -21,7 +21,8 @@ func TestBackslashReachesNoOtherKeyOnAStoreThatResolvesIt(t *testing.T) {
 		if request.Method == http.MethodHead && strings.Contains(request.URL.Path, `\`) { // as SeaweedFS does
 			key := strings.ReplaceAll(strings.TrimPrefix(request.URL.Path, "/"+*f.Bucket.Bucket+"/"), `\`, "/")
 			isSecretRequested.CompareAndSwap(false, strings.HasSuffix(key, "east/secret"))
-			signed, err := s3.NewPresignClient(f.Bucket.SDK).PresignHeadObject(request.Context(), &s3.HeadObjectInput{Bucket: f.Bucket.Bucket, Key: &key})
+			signed, err := s3.NewPresignClient(f.Bucket.SDK).PresignHeadObject(request.Context(),
+				&s3.HeadObjectInput{Bucket: f.Bucket.Bucket, Key: &key})
 			if err == nil {
 				request, err = http.NewRequestWithContext(request.Context(), http.MethodHead, signed.URL, nil)
 			}

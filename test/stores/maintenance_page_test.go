@@ -57,7 +57,8 @@ func TestPlainTextPageFromAnotherBucketIsNotImported(t *testing.T) {
 		f.RunTool("sync", f.Directory)
 		var requestCount atomic.Int32
 		proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
-			if !e2e.IsRequestTo(request, http.MethodHead, key) && !e2e.IsRequestTo(request, http.MethodGet, key) || requestCount.Add(1) > 4 {
+			if !e2e.IsRequestTo(request, http.MethodHead, key) && !e2e.IsRequestTo(request, http.MethodGet, key) ||
+				requestCount.Add(1) > 4 {
 				proxy.Store.ServeHTTP(writer, request)
 				return
 			}
@@ -69,7 +70,8 @@ func TestPlainTextPageFromAnotherBucketIsNotImported(t *testing.T) {
 			servePageFromAnotherBucket(writer, request)
 		})
 		f.WaitUntil(func() error {
-			if content, err := f.Hosts[0].TryScript("cat <> " + key); err == nil { // A writer starts from the bucket's current version.
+			if content, err := f.Hosts[0].TryScript("cat <> " + key); err == nil {
+				// A writer starts from the bucket's current version.
 				require.Equal(t, "first", content)
 			}
 			if count := requestCount.Load(); count <= 4 {
@@ -94,7 +96,9 @@ func TestMaintenancePageRemovesNoGateway(t *testing.T) {
 		}
 	})
 	f.RestartFirstGateway() // A gateway looks for its removal after its first read of each version of the record.
-	proxy.WaitForRequests(f, 3, func(request *http.Request) bool { return strings.Contains(request.URL.Path, "/removed/") })
+	proxy.WaitForRequests(f, 3, func(request *http.Request) bool {
+		return strings.Contains(request.URL.Path, "/removed/")
+	})
 	proxy.ResetHandler()
 	require.True(t, f.Cluster.Gateways[0].IsRunning())
 	f.Hosts[0].MustWriteFile("doc", "saved")

@@ -13,13 +13,16 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// purgeVersions permanently deletes the versions and delete markers of each key in the bucket that satisfies isSelected.
+// purgeVersions permanently deletes the versions and delete markers of each key in the bucket that satisfies
+// isSelected.
 func purgeVersions(f *e2e.Fixture, isSelected func(key string) bool) {
 	listing, err := f.Bucket.SDK.ListObjectVersions(f.T.Context(), &s3.ListObjectVersionsInput{Bucket: f.Bucket.Bucket})
 	require.NoError(f.T, err)
 	purgeVersion := func(key, version *string) {
 		if isSelected(*key) {
-			_, err := f.Bucket.SDK.DeleteObject(f.T.Context(), &s3.DeleteObjectInput{Bucket: f.Bucket.Bucket, Key: key, VersionId: version})
+			_, err := f.Bucket.SDK.DeleteObject(f.T.Context(), &s3.DeleteObjectInput{
+				Bucket: f.Bucket.Bucket, Key: key, VersionId: version,
+			})
 			require.NoError(f.T, err)
 		}
 	}
@@ -64,7 +67,9 @@ func TestRestoreRevertsTheModeOfADirectoryOnSeaweedFS(t *testing.T) {
 	moment := putPrivateObject(f)
 	f.Hosts[0].RunScript("chmod -R 777 claims")
 	f.RunTool("restore", f.Directory+"/claims", "--at", moment)
-	f.RequirePermissions(map[string]string{"claims": "1001:1001 750", "claims/scan": "1001:1001 640", "claims/spool": "0:0 700", "claims/spool/empty": "0:0 700"})
+	f.RequirePermissions(map[string]string{
+		"claims": "1001:1001 750", "claims/scan": "1001:1001 640", "claims/spool": "0:0 700", "claims/spool/empty": "0:0 700",
+	})
 	require.NotContains(t, f.RunTool("restore", f.Directory+"/claims", "--at", moment), "claims/")
 }
 
@@ -80,7 +85,8 @@ func TestRestoreGivesARemovedDirectoryItsPermissionsOnMinIO(t *testing.T) {
 
 func TestRestoreBringsBackRemovedEmptyDirectoriesOnMinIO(t *testing.T) {
 	f := e2e.StartMinIOCluster(t)
-	f.Hosts[0].RunScript("umask 077; mkdir -p claims/spool/empty claims/earlier claims-other/empty; chown 1001:1001 claims/spool")
+	f.Hosts[0].RunScript(
+		"umask 077; mkdir -p claims/spool/empty claims/earlier claims-other/empty; chown 1001:1001 claims/spool")
 	f.RunTool("sync", f.Directory)
 	f.Hosts[0].RunScript("rmdir claims/earlier")
 	moment := putPrivateObject(f)
@@ -88,13 +94,18 @@ func TestRestoreBringsBackRemovedEmptyDirectoriesOnMinIO(t *testing.T) {
 	f.RunTool("sync", f.Directory)
 	f.Hosts[0].RunScript("rm -r claims claims-other")
 	f.RunTool("sync", f.Directory)
-	purgeVersions(f, func(key string) bool { return strings.Contains(key, "/claims") && strings.HasSuffix(key, "/") }) // as MinIO does
+	// MinIO purges these versions too.
+	purgeVersions(f, func(key string) bool { return strings.Contains(key, "/claims") && strings.HasSuffix(key, "/") })
 	require.Contains(t, f.RunTool("restore", f.Directory+"/claims", "--at", moment, "--dry-run"), "claims/spool/empty/")
 	require.Empty(t, f.Hosts[0].RunScript("ls"))
 	f.RunTool("restore", f.Directory+"/claims", "--at", moment)
-	require.Equal(t, "./claims\n./claims/scan\n./claims/spool\n./claims/spool/empty", f.Hosts[0].RunScript("find . -mindepth 1 | sort"))
+	require.Equal(t, "./claims\n./claims/scan\n./claims/spool\n./claims/spool/empty",
+		f.Hosts[0].RunScript("find . -mindepth 1 | sort"))
 	f.RunTool("restore", f.Directory+"/claims-other/empty", "--at", moment)
-	f.RequirePermissions(map[string]string{"claims/spool": "1001:1001 700", "claims/spool/empty": "0:0 700", "claims-other": "0:0 700", "claims-other/empty": "0:0 700"})
+	f.RequirePermissions(map[string]string{
+		"claims/spool": "1001:1001 700", "claims/spool/empty": "0:0 700", "claims-other": "0:0 700",
+		"claims-other/empty": "0:0 700",
+	})
 	require.NotContains(t, f.RunTool("restore", f.Directory+"/claims", "--at", moment), "claims/")
 }
 
@@ -112,11 +123,13 @@ func TestRestoreRefusesADirectoryThatWouldNotBeListedOnMinIO(t *testing.T) {
 	})
 	f.Hosts[0].RunScript("echo file > claims/implicit; echo file > claims/out")
 	f.RunTool("sync", f.Directory)
-	output, err := exec.CommandContext(t.Context(), f.Cluster.Config.Binary, "restore", f.Directory+"/claims", "--at", moment, "--cluster", f.Cluster.InfoPath()).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), f.Cluster.Config.Binary, "restore", f.Directory+"/claims", "--at",
+		moment, "--cluster", f.Cluster.InfoPath()).CombinedOutput()
 	require.Error(t, err, "%s", output)
 	require.Contains(t, string(output), `claims/implicit" cannot be a directory`)
 	require.Contains(t, string(output), `claims/out" cannot be a directory`)
-	require.Equal(t, "claims/implicit f\nclaims/out f\nclaims/scan f\nclaims/spool d", f.Hosts[0].RunScript(`find claims -mindepth 1 -printf '%p %y\n' | sort`))
+	require.Equal(t, "claims/implicit f\nclaims/out f\nclaims/scan f\nclaims/spool d",
+		f.Hosts[0].RunScript(`find claims -mindepth 1 -printf '%p %y\n' | sort`))
 }
 
 func TestGatewayStartsIfObjectLockProtectsMarkersOnMinIO(t *testing.T) {

@@ -44,7 +44,8 @@ func TestDirectoryThatWouldNotBeListedIsRefusedOnMinIO(t *testing.T) {
 
 func TestRenameThatWouldHideASubdirectoryIsRefusedOnMinIO(t *testing.T) {
 	f := e2e.StartMinIOCluster(t)
-	f.Hosts[0].RunScript("mkdir -p claim/year next/year/notes; echo -n old > claim/year/notes; echo -n new > next/year/notes/first")
+	f.Hosts[0].RunScript(
+		"mkdir -p claim/year next/year/notes; echo -n old > claim/year/notes; echo -n new > next/year/notes/first")
 	f.RunTool("sync", f.Directory)
 	f.Hosts[0].RunScript("rm -r claim")
 	require.ErrorIs(t, f.Hosts[0].Rename("next", "claim"), syscall.ENOTSUP)
@@ -64,7 +65,8 @@ func TestPutThatMinIORanksBelowAnExportIsKept(t *testing.T) {
 		body, _ := io.ReadAll(request.Body)
 		_, putErr := f.Bucket.PutObject(t.Context(), "doc", []byte("object"))
 		output, err := f.Bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
-			Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey("doc"), Body: bytes.NewReader(body), Metadata: e2e.ParseUserMetadata(request),
+			Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey("doc"), Body: bytes.NewReader(body),
+			Metadata: e2e.ParseUserMetadata(request),
 		})
 		if putErr != nil || err != nil {
 			panic(http.ErrAbortHandler)

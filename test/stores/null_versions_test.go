@@ -68,7 +68,10 @@ func TestCopyFromAnOverwrittenNullVersionMixesNoBytes(t *testing.T) {
 		f.PutObject("small", "new")
 	})
 	f.SetStoreFaults(control.Faults{})
-	f.WaitForTree(e2e.Tree{"large": replacement, "large-moved.conflict": strings.Repeat("\x00", size) + "edit", "small": "new", "small-moved.conflict": ""})
+	f.WaitForTree(e2e.Tree{
+		"large": replacement, "large-moved.conflict": strings.Repeat("\x00", size) + "edit", "small": "new",
+		"small-moved.conflict": "",
+	})
 }
 
 func TestListingFindsWritesOverTheNullVersion(t *testing.T) {

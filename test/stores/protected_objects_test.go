@@ -18,8 +18,10 @@ import (
 func importProtectedObject(f *e2e.Fixture, key string) {
 	f.T.Helper()
 	_, err := f.Bucket.SDK.PutObject(f.T.Context(), &s3.PutObjectInput{
-		Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), Body: strings.NewReader("diagnosis"), Tagging: aws.String("hold=legal"),
-		ServerSideEncryption: types.ServerSideEncryptionAwsKms, SSEKMSKeyId: aws.String("medical-key"), Metadata: map[string]string{"claim": "42"},
+		Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), Body: strings.NewReader("diagnosis"),
+		Tagging:              aws.String("hold=legal"),
+		ServerSideEncryption: types.ServerSideEncryptionAwsKms, SSEKMSKeyId: aws.String("medical-key"),
+		Metadata: map[string]string{"claim": "42"},
 	})
 	require.NoError(f.T, err)
 	f.RunTool("sync", f.Directory)
@@ -30,7 +32,9 @@ func requireProtection(f *e2e.Fixture, key string) {
 	head := f.HeadObject(key)
 	require.Equal(f.T, "medical-key", aws.ToString(head.SSEKMSKeyId))
 	require.Equal(f.T, "42", head.Metadata["claim"])
-	tagging, err := f.Bucket.SDK.GetObjectTagging(f.T.Context(), &s3.GetObjectTaggingInput{Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key)})
+	tagging, err := f.Bucket.SDK.GetObjectTagging(f.T.Context(), &s3.GetObjectTaggingInput{
+		Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key),
+	})
 	require.NoError(f.T, err)
 	require.Len(f.T, tagging.TagSet, 1)
 }
@@ -161,8 +165,12 @@ func TestConflictCopyIgnoresPutWithTheSizeOfItsBase(t *testing.T) {
 
 // The export delay outlasts the interval between the save and the removal.
 func TestConflictCopyOfAnUnexportedBaseKeepsTheTags(t *testing.T) {
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: append([]string{"--export-delay=20s"}, e2e.LongLease...)})
-	for path, script := range map[string]string{"unlinked": "rm unlinked", "replaced": "echo second > draft; mv draft replaced"} {
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: append([]string{"--export-delay=20s"}, e2e.LongLease...),
+	})
+	for path, script := range map[string]string{
+		"unlinked": "rm unlinked", "replaced": "echo second > draft; mv draft replaced",
+	} {
 		importProtectedObject(f, path)
 		f.Hosts[0].MustWriteFile(path, "intermediate save")
 		file := f.Hosts[0].StartWrite(path, os.O_WRONLY|os.O_TRUNC, "edited")
@@ -176,7 +184,9 @@ func TestConflictCopyOfAnUnexportedBaseKeepsTheTags(t *testing.T) {
 
 // Every version has the size of the base, and an export follows each PUT.
 func TestConflictCopyFindsItsExportedBaseBelowPutsAndSaves(t *testing.T) {
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: append([]string{"--export-delay=20s"}, e2e.LongLease...)})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: append([]string{"--export-delay=20s"}, e2e.LongLease...),
+	})
 	importProtectedObject(f, "doc")
 	f.Hosts[0].MustWriteFile("doc", "save")
 	file := f.Hosts[0].StartWrite("doc", os.O_WRONLY|os.O_TRUNC, "edited")

@@ -22,7 +22,9 @@ func TestRecoveryReportsAKeyWhoseConditionAlwaysFails(t *testing.T) {
 			proxy.Store.ServeHTTP(writer, request)
 		}
 	})
-	f.ApplyToGateways(control.Rule{Action: control.Deny, KeyPrefix: f.Bucket.Prefix + "inbox/", Operations: []string{"PutObject"}})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Deny, KeyPrefix: f.Bucket.Prefix + "inbox/", Operations: []string{"PutObject"},
+	})
 	require.NoError(t, f.Hosts[0].Mkdir("inbox"))
 	f.RunTool("node", "wait")
 	f.Cluster.Gateways[1].Kill()

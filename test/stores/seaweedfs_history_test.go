@@ -33,8 +33,8 @@ func TestRestoreKeepsAFilePrivateOnSeaweedFS(t *testing.T) {
 	require.Equal(t, "640", f.Hosts[0].RunScript("stat -c %a claims/scan"))
 }
 
-// restorePrivateFile restores an object that inherited mode 0600, after script has run and the records of the markers have expired.
-// It returns the file's mode and the output of restore.
+// restorePrivateFile restores an object that inherited mode 0600, after script has run and the records of the markers
+// have expired. It returns the file's mode and the output of restore.
 func restorePrivateFile(t *testing.T, script string) (mode, output string, err error) {
 	f := e2e.StartSeaweedFSCluster(t, func(*e2e.Fixture) {})
 	f.Hosts[0].RunScript("mkdir -m 700 claims")
@@ -66,7 +66,9 @@ func TestRestoreMakesAnOpenedFilePrivateInAChangedDirectoryOnSeaweedFS(t *testin
 
 func TestRestoredFileInheritsNothingFromAnOpenedDirectoryOnSeaweedFS(t *testing.T) {
 	t.Parallel()
-	for name, script := range map[string]string{"deleted": "rm claims/scan", "opened": "echo edit >claims/scan; chmod 644 claims/scan"} {
+	for name, script := range map[string]string{
+		"deleted": "rm claims/scan", "opened": "echo edit >claims/scan; chmod 644 claims/scan",
+	} {
 		t.Run(name, func(t *testing.T) {
 			mode, output, err := restorePrivateFile(t, script+"; chmod 755 claims")
 			require.Equal(t, "600", mode)

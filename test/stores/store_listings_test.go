@@ -17,7 +17,9 @@ import (
 func TestRootListsWhenItsMarkerHasManyVersions(t *testing.T) {
 	e2e.SkipOnExternalStore(t)
 	e2e.RunInParallel(t)
-	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: []string{"--prefix=claims/", "--queue-url="}})
+	cluster := devclustertest.Start(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: []string{"--prefix=claims/", "--queue-url="},
+	})
 	f := &e2e.Fixture{T: t, Cluster: cluster, Bucket: s3client.New(&cluster.Info, "claims/")}
 	var writers errgroup.Group
 	writers.SetLimit(32)
@@ -41,7 +43,10 @@ func TestEventBridgeKeyWithPlusCreatesOneName(t *testing.T) {
 	versionID := f.PutObject("a+b.pdf", "body")
 	f.SetStoreFaults(control.Faults{})
 
-	postEvent(fmt.Sprintf(`{"source":"aws.s3","detail-type":"Object Created","time":%q,"detail":{"bucket":{"name":%q},"object":{"key":%q,"size":4,"etag":%s,"version-id":%q}}}`,
-		f.HeadObject("a+b.pdf").LastModified.Format("2006-01-02T15:04:05Z"), *f.Bucket.Bucket, f.Bucket.Prefix+"a+b.pdf", *f.HeadObject("a+b.pdf").ETag, versionID))
+	postEvent(
+		fmt.Sprintf(`{"source":"aws.s3","detail-type":"Object `+
+			`Created","time":%q,"detail":{"bucket":{"name":%q},"object":{"key":%q,"size":4,"etag":%s,"version-id":%q}}}`,
+			f.HeadObject("a+b.pdf").LastModified.Format("2006-01-02T15:04:05Z"), *f.Bucket.Bucket, f.Bucket.Prefix+
+				"a+b.pdf", *f.HeadObject("a+b.pdf").ETag, versionID))
 	require.Equal(t, "a+b.pdf\nother", f.Hosts[0].RunScript("ls"))
 }

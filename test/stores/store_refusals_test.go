@@ -20,11 +20,14 @@ func TestUnreadableObjectsAreDeleted(t *testing.T) {
 	for _, key := range []string{"sealed-1", "sealed-2", "sealed-3"} {
 		f.ImportObject(key, "secret")
 	}
-	f.ApplyToGateways(control.Rule{Action: control.Deny, Operations: []string{"HeadObject", "GetObject"}, KeyPrefix: f.Bucket.Prefix + "sealed"})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Deny, Operations: []string{"HeadObject", "GetObject"}, KeyPrefix: f.Bucket.Prefix + "sealed",
+	})
 	// On Amazon S3 a delete with a condition also needs s3:GetObject.
 	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(e2e.CopyRequest(request).Body)
-		if request.Method == http.MethodDelete && request.Header.Get("If-Match") != "" && strings.Contains(request.URL.Path, "/sealed") {
+		if request.Method == http.MethodDelete && request.Header.Get("If-Match") != "" &&
+			strings.Contains(request.URL.Path, "/sealed") {
 			e2e.WriteStoreError(writer, http.StatusForbidden, "AccessDenied")
 		} else if request.URL.Query().Has("delete") && strings.Contains(string(body), "<ETag>") {
 			results := strings.NewReplacer("<Object>", "<Error><Code>AccessDenied</Code>", "</Object>", "</Error>",
@@ -63,7 +66,8 @@ func TestRedirectDuringTheProbeDisablesNothing(t *testing.T) {
 	var isPutRedirected, isCompletionRedirected atomic.Bool
 	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		isCompletion := request.Method == http.MethodPost && request.URL.Query().Has("uploadId")
-		if isCompletion && !isCompletionRedirected.Swap(true) || request.Method == http.MethodPut && !isPutRedirected.Swap(true) {
+		if isCompletion && !isCompletionRedirected.Swap(true) ||
+			request.Method == http.MethodPut && !isPutRedirected.Swap(true) {
 			e2e.WriteStoreError(writer, http.StatusTemporaryRedirect, "TemporaryRedirect")
 		} else {
 			proxy.Store.ServeHTTP(writer, request)
@@ -80,7 +84,9 @@ func TestBucketThatExcludesServedKeysFromVersioningIsRefused(t *testing.T) {
 	f, proxy := e2e.StartProxiedCluster(t, "--queue-url=")
 	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Query().Has("versioning") {
-			_, _ = io.WriteString(writer, "<VersioningConfiguration><Status>Enabled</Status><ExcludedPrefixes><Prefix>work/*</Prefix></ExcludedPrefixes></VersioningConfiguration>")
+			_, _ = io.WriteString(writer,
+				"<VersioningConfiguration><Status>Enabled</Status>"+
+					"<ExcludedPrefixes><Prefix>work/*</Prefix></ExcludedPrefixes></VersioningConfiguration>")
 		} else {
 			proxy.Store.ServeHTTP(writer, request)
 		}
@@ -89,7 +95,8 @@ func TestBucketThatExcludesServedKeysFromVersioningIsRefused(t *testing.T) {
 	gateway.Kill()
 	_ = gateway.Restart(t.Context()) // it can exit before or after it reports that it has started
 	f.WaitUntil(func() error {
-		if log := gateway.ReadLogTail(20); gateway.IsRunning() || !strings.Contains(log, `excludes "work/*" from versioning`) {
+		if log := gateway.ReadLogTail(20); gateway.IsRunning() ||
+			!strings.Contains(log, `excludes "work/*" from versioning`) {
 			return fmt.Errorf("the gateway has not exited with the cause: %s", log)
 		}
 		return nil
@@ -103,14 +110,16 @@ func TestLargeObjectWithTheTypeOfAFormIsExported(t *testing.T) {
 	f, proxy := e2e.StartProxiedCluster(t)
 	const contentType = "multipart/form-data; boundary=x"
 	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodPost && strings.Contains(strings.ToLower(request.Header.Get("Content-Type")), "multipart/form-data") {
+		if request.Method == http.MethodPost &&
+			strings.Contains(strings.ToLower(request.Header.Get("Content-Type")), "multipart/form-data") {
 			e2e.WriteStoreError(writer, http.StatusBadRequest, "BadRequest")
 		} else {
 			proxy.Store.ServeHTTP(writer, request)
 		}
 	})
 	_, err := f.Bucket.SDK.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey("form"), Body: strings.NewReader("old"), ContentType: new(contentType),
+		Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey("form"), Body: strings.NewReader("old"),
+		ContentType: new(contentType),
 	})
 	require.NoError(t, err)
 	f.WaitForTree(e2e.Tree{"form": "old"})

@@ -47,7 +47,9 @@ func TestEditOfATieredObjectIsExported(t *testing.T) {
 			e2e.WriteStoreError(writer, http.StatusBadRequest, "InvalidStorageClass")
 			return
 		}
-		proxy.Store.ServeHTTP(&headerEditor{writer, func(header http.Header) { header.Set("X-Amz-Storage-Class", "WARM-TIER") }}, request)
+		proxy.Store.ServeHTTP(&headerEditor{writer, func(header http.Header) {
+			header.Set("X-Amz-Storage-Class", "WARM-TIER")
+		}}, request)
 	})
 	f.Hosts[0].RunScript("printf ' edit' >> small; printf ' edit' >> large")
 	f.WaitForTree(e2e.Tree{"small": "body edit", "large": large + " edit"})

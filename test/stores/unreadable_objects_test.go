@@ -21,9 +21,13 @@ func TestBrieflyUnreadableObjectsGetTheirAttributes(t *testing.T) {
 	f.Hosts[0].RunScript("mkdir -p d/existing; printf old > d/public; printf old > d/private; chmod 640 d/private")
 	f.RunTool("sync", f.Directory)
 	expiredVersion := *f.HeadObject("d/private").VersionId
-	f.ApplyToGateways(control.Rule{Action: control.Deny, Operations: []string{"HeadObject", "GetObject"}, KeyPrefix: f.Bucket.Prefix + "d/"})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Deny, Operations: []string{"HeadObject", "GetObject"}, KeyPrefix: f.Bucket.Prefix + "d/",
+	})
 	putWithMode := func(key, body, mode string) {
-		f.PutObjectWithUserMetadata(key, body, map[string]string{"file-permissions": mode, "file-owner": "1001", "file-group": "2000"})
+		f.PutObjectWithUserMetadata(key, body, map[string]string{
+			"file-permissions": mode, "file-owner": "1001", "file-group": "2000",
+		})
 	}
 	putWithMode("d/medical", "secret", "0100600")
 	putWithMode("d/public", "secret", "0100600")
@@ -40,7 +44,8 @@ func TestBrieflyUnreadableObjectsGetTheirAttributes(t *testing.T) {
 
 	f.SetStoreFaults(control.Faults{})
 	f.WaitForOutput(f.Hosts[0], "cd d; stat -c '%A %u:%g' "+paths, strings.Join([]string{
-		"-rw------- 1001:2000", "-rw------- 1001:2000", "lrwxrwxrwx 1001:2000", "drwx------ 1001:2000", "drwxr-x--- 1001:2000", "-rw-r----- 1001:2000", "-rw-r----- 0:0",
+		"-rw------- 1001:2000", "-rw------- 1001:2000", "lrwxrwxrwx 1001:2000", "drwx------ 1001:2000",
+		"drwxr-x--- 1001:2000", "-rw-r----- 1001:2000", "-rw-r----- 0:0",
 	}, "\n"))
 	require.Equal(t, "secret", f.Hosts[0].RunScript("cat d/link; printf ' note' >> d/medical"))
 	f.WaitForObject("d/medical", "secret note")
@@ -69,7 +74,8 @@ func checkFailingKey(t *testing.T, f *e2e.Fixture) {
 	require.ErrorIs(t, err, syscall.EIO)
 	f.WaitUntil(func() error {
 		// The command fails while the cluster is degraded.
-		output, _ := exec.CommandContext(t.Context(), f.Cluster.Config.Binary, "status", "--json", "--cluster", f.Cluster.InfoPath()).CombinedOutput()
+		output, _ := exec.CommandContext(t.Context(), f.Cluster.Config.Binary, "status", "--json", "--cluster",
+			f.Cluster.InfoPath()).CombinedOutput()
 		if !strings.Contains(string(output), f.Bucket.Prefix+"in/failing") {
 			return fmt.Errorf("the status names no stuck key: %s", output)
 		}

@@ -31,8 +31,11 @@ func TestRenameDoesNotRestoreDeletedObject(t *testing.T) {
 func deferChecksOfMoves(f *e2e.Fixture, keyPrefix string) {
 	f.WaitForMeasuredFeed() // Until then, lookups send the listings that the store holds.
 	f.SetStoreFaults(control.Faults{
-		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.Bucket.Prefix}, // the scan
-			{Action: control.Throttle, Operations: []string{"HeadObject", "CopyObject"}, KeyPrefix: f.Bucket.Prefix + keyPrefix}},
+		// The held listings stop the scan.
+		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.Bucket.Prefix},
+			{
+				Action: control.Throttle, Operations: []string{"HeadObject", "CopyObject"}, KeyPrefix: f.Bucket.Prefix + keyPrefix,
+			}},
 		Feed: control.FeedFaults{Stalled: true},
 	})
 }
@@ -43,7 +46,10 @@ func TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject(t *testing.T) {
 	f.ImportObject("case/sub/kept", "kept")
 	f.ImportObject("case/sub/batch/manifest", "manifest")
 	f.ImportObject("case/sub/withdrawn", "withdrawn")
-	expected := e2e.Tree{"renamed.conflict": "withdrawn", "moved/sub/erased.conflict": "erased", "moved/sub/kept": "kept", "moved/sub/batch.1/manifest": "manifest"}
+	expected := e2e.Tree{
+		"renamed.conflict": "withdrawn", "moved/sub/erased.conflict": "erased", "moved/sub/kept": "kept",
+		"moved/sub/batch.1/manifest": "manifest",
+	}
 	for index := range 1001 { // more than one page
 		f.PutObject(fmt.Sprint("case/other", index), "")
 		expected[fmt.Sprint("moved/other", index)] = ""
@@ -59,7 +65,9 @@ func TestRenameOfLargeDirectoryDoesNotRestoreDeletedObject(t *testing.T) {
 	require.NoError(t, f.Hosts[0].Rename("interim", "moved"))
 	require.NoError(t, f.Hosts[0].Rename("moved/sub/withdrawn", "renamed"))
 	f.Hosts[0].RunScript("cd moved/sub; ln erased erased-link; ln erased-link second-link; ln kept kept-link")
-	maps.Copy(expected, e2e.Tree{"moved/sub/erased-link.conflict": "erased", "moved/sub/second-link.conflict": "erased", "moved/sub/kept-link": "kept"})
+	maps.Copy(expected, e2e.Tree{
+		"moved/sub/erased-link.conflict": "erased", "moved/sub/second-link.conflict": "erased", "moved/sub/kept-link": "kept",
+	})
 	f.SetStoreFaults(control.Faults{})
 	f.RunTool("sync", f.Directory)
 	f.WaitForTree(expected)
@@ -73,7 +81,8 @@ func TestRenameWhoseCheckTimesOutDoesNotRestoreDeletedObject(t *testing.T) {
 	f.RunTool("sync", f.Directory)
 	f.WaitForMeasuredFeed() // Until then, lookups send the requests that the store holds.
 	f.SetStoreFaults(control.Faults{
-		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.Bucket.Prefix}, // the scan
+		// The held listings stop the scan.
+		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.Bucket.Prefix},
 			{Action: control.Hold, Operations: []string{"HeadObject", "ListObjectsV2"}, KeyPrefix: f.Bucket.Prefix + "case"}},
 		Feed: control.FeedFaults{Stalled: true},
 	})
@@ -86,6 +95,7 @@ func TestRenameWhoseCheckTimesOutDoesNotRestoreDeletedObject(t *testing.T) {
 	f.DeleteObject("case-kept")
 	f.SetStoreFaults(control.Faults{})
 	f.WaitForTree(e2e.Tree{
-		"moved/sub/erased.conflict": "case/sub/erased", "moved/sub/kept": "case/sub/kept", "moved-erased.conflict": "case-erased", "moved-kept": "case-kept",
+		"moved/sub/erased.conflict": "case/sub/erased", "moved/sub/kept": "case/sub/kept",
+		"moved-erased.conflict": "case-erased", "moved-kept": "case-kept",
 	})
 }

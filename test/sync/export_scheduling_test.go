@@ -32,7 +32,9 @@ func TestBacklogOfLargeFilesSlowsOnlyTheirWriters(t *testing.T) {
 
 func TestUploadOfRemovedContentIsAborted(t *testing.T) {
 	f := e2e.StartMinimalCluster(t)
-	f.ApplyToGateways(control.Rule{Action: control.Delay, Delay: 8 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Delay, Delay: 8 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix,
+	})
 	for _, step := range []struct {
 		script   string
 		expected e2e.Tree
@@ -41,7 +43,8 @@ func TestUploadOfRemovedContentIsAborted(t *testing.T) {
 		{"printf truncated >huge", e2e.Tree{"huge": "truncated"}},
 		{"printf replaced >new; mv new huge", e2e.Tree{"huge": "replaced"}},
 	} {
-		countUploads, countAborts := f.StartRequestCounter("CreateMultipartUpload"), f.StartRequestCounter("AbortMultipartUpload")
+		countUploads := f.StartRequestCounter("CreateMultipartUpload")
+		countAborts := f.StartRequestCounter("AbortMultipartUpload")
 		f.Hosts[0].RunScript("truncate -s 64G huge")
 		waitForFirstRequest(f, countUploads)
 		f.Hosts[0].RunScript(step.script)

@@ -114,7 +114,9 @@ func TestReadsShareOneCheckWhileTheFeedIsStale(t *testing.T) {
 
 func TestFailingKeyKeepsOnlyItsOwnEventAndAddsNoFeedLag(t *testing.T) {
 	f := e2e.StartMinimalCluster(t)
-	rules := []control.Rule{{Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "failing"}}
+	rules := []control.Rule{
+		{Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "failing"},
+	}
 	f.SetStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{Stalled: true}})
 	for _, key := range []string{"a", "b", "failing-1", "c", "d", "failing-2", "e", "f"} {
 		f.PutObject(key, key)

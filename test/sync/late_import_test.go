@@ -32,8 +32,9 @@ func TestCheckAfterRenameSurvivesTheCrashOfItsGateway(t *testing.T) {
 	f.WaitForOutput(f.Hosts[0], listOrdinaryNames, "kept")
 }
 
-// renameDuringImport renames "job" to "done". The proxy delays the HEAD response for the import of "late" until the rename
-// has read the entries of its directory. With failsCheck, the listings of that key then fail until afterRename returns.
+// renameDuringImport renames "job" to "done". The proxy delays the HEAD response for the import of "late" until the
+// rename has read the entries of its directory. With failsCheck, the listings of that key then fail until afterRename
+// returns.
 func renameDuringImport(t *testing.T, failsCheck bool, afterRename func(*e2e.Fixture)) *e2e.Fixture {
 	f, proxy := e2e.StartProxiedCluster(t)
 	f.ImportObject("job/kept", "kept")

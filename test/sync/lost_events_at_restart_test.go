@@ -11,7 +11,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// startClusterWithQueuedCheck returns a cluster that has lost the event of the PUT of "new" to doc, which a host has looked up since.
+// startClusterWithQueuedCheck returns a cluster that has lost the event of the PUT of "new" to doc, which a host has
+// looked up since.
 func startClusterWithQueuedCheck(t *testing.T) *e2e.Fixture {
 	f := startClusterWithoutScan(t)
 	f.ImportObject("doc", "old")

@@ -58,7 +58,8 @@ func TestLookupsHealLostEventsOfDirectories(t *testing.T) {
 	f.DeleteObject("closed/doc")
 	f.PutObjectWithUserMetadata("private/", "", map[string]string{"file-permissions": "0040700"})
 	f.SetStoreFaults(control.Faults{})
-	f.WaitForOutput(f.Hosts[0], "cat report scan/page 2>&1 || true; test -e closed || echo; stat -c %a private", "newnew\n700")
+	f.WaitForOutput(f.Hosts[0], "cat report scan/page 2>&1 || true; test -e closed || echo; stat -c %a private",
+		"newnew\n700")
 }
 
 func TestRenameOfUnlistedTreeRefusesKeyAboveTheLimit(t *testing.T) {

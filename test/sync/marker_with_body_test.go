@@ -17,7 +17,8 @@ func TestSyncReturnsAfterChmodOfDirectoryWhoseKeyHasABody(t *testing.T) {
 	f.Hosts[0].RunScript("chmod 700 folder")
 	ctx, cancel := context.WithTimeout(t.Context(), e2e.ConditionTimeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, f.Cluster.Config.Binary, "sync", f.Directory, "--cluster", f.Cluster.InfoPath()).CombinedOutput()
+	output, err := exec.CommandContext(ctx, f.Cluster.Config.Binary, "sync", f.Directory, "--cluster",
+		f.Cluster.InfoPath()).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	f.WaitForObject("folder/", "body")
 

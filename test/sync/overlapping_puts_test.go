@@ -17,7 +17,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// The proxy lists the PUT of "final" below the PUT of "draft" that it has overwritten, as SeaweedFS does if it began first.
+// The proxy lists the PUT of "final" below the PUT of "draft" that it has overwritten, as SeaweedFS does if it began
+// first.
 func TestOverwrittenPutDoesNotReturnOnSeaweedFS(t *testing.T) {
 	var pairs [][2]string
 	names := []string{"removed", "renamed", "edited"}
@@ -38,7 +39,8 @@ func TestOverwrittenPutDoesNotReturnOnSeaweedFS(t *testing.T) {
 		versions := versionPattern.FindAllString(body, -1)
 		for _, pair := range pairs {
 			for index := 1; index < len(versions); index++ {
-				if final, draft := versions[index-1], versions[index]; strings.Contains(draft, pair[0]) && strings.Contains(final, pair[1]) {
+				if final, draft := versions[index-1], versions[index]; strings.Contains(draft, pair[0]) &&
+					strings.Contains(final, pair[1]) {
 					body = strings.Replace(body, final+draft, draft+final, 1)
 				}
 			}
@@ -78,7 +80,8 @@ func TestAuditBeforeTheProbeKeepsAShadowedUpload(t *testing.T) {
 			listingCount.Add(1)
 			listing := httptest.NewRecorder()
 			proxy.Store.ServeHTTP(listing, request)
-			_, _ = io.WriteString(writer, timePattern.ReplaceAllString(listing.Body.String(), "<LastModified>2027-01-07T18:49:27.000Z"))
+			_, _ = io.WriteString(writer,
+				timePattern.ReplaceAllString(listing.Body.String(), "<LastModified>2027-01-07T18:49:27.000Z"))
 		default:
 			proxy.Store.ServeHTTP(writer, request)
 		}

@@ -62,7 +62,9 @@ func TestEditsThatCopyTheExportIDMakeNoConflictCopy(t *testing.T) {
 
 func TestEditThatCopiesTheIDOfALateExportIsImported(t *testing.T) {
 	f, proxy := e2e.StartProxiedCluster(t)
-	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"PutObject"}, KeyPrefix: f.Bucket.Prefix + "doc"})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{"PutObject"}, KeyPrefix: f.Bucket.Prefix + "doc",
+	})
 	// The store holds the first PUT. A second one shows that the gateway has abandoned it.
 	var putCount atomic.Int64
 	var blocksReads atomic.Bool

@@ -64,7 +64,8 @@ func TestWorkingDirectorySurvivesEmptyPrefix(t *testing.T) {
 	require.Empty(t, shells[0]("ls"))
 	f.ImportObject("north/inbox/second", "body")
 	for index, runLine := range shells {
-		require.Equal(t, "second\ninbox\n"+f.Hosts[index].Directory+"/north/inbox\nbody", runLine("ls; ls ..; readlink /proc/self/cwd; cat second"))
+		require.Equal(t, "second\ninbox\n"+f.Hosts[index].Directory+"/north/inbox\nbody",
+			runLine("ls; ls ..; readlink /proc/self/cwd; cat second"))
 	}
 	require.Equal(t, "second", runElsewhere("ls /dev/fd/9/"))
 

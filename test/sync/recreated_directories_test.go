@@ -11,7 +11,9 @@ import (
 // A gateway caches a pruned directory for less than a second, and only on some paths, so the test uses many.
 func TestPrunedDirectoriesCanBeCreatedAgainWithoutAFeed(t *testing.T) {
 	const directoryCount = 40
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1, GatewayArgs: append([]string{"--queue-url="}, e2e.LongLease...)})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Hosts: 1, Stores: 1, GatewayArgs: append([]string{"--queue-url="}, e2e.LongLease...),
+	})
 	for index := range directoryCount {
 		f.Hosts[0].RunScript(fmt.Sprintf("mkdir %d", index))
 		f.PutObject(fmt.Sprintf("%d/job/stage/input/scan", index), "body")

@@ -13,7 +13,9 @@ import (
 
 func TestDirectoryRenameWithoutAFeedMovesEveryKey(t *testing.T) {
 	const fileCount = 100
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, e2e.LongLease...)})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, e2e.LongLease...),
+	})
 	f.RunTool("sync", f.Directory)
 	for key, body := range e2e.BuildClaimTree("old", fileCount) {
 		f.PutObject(key, body)
@@ -22,9 +24,12 @@ func TestDirectoryRenameWithoutAFeedMovesEveryKey(t *testing.T) {
 	require.NoError(t, f.SyncAndCompare(e2e.BuildClaimTree("new", fileCount)))
 }
 
-// importTreeWithoutFeed returns a cluster that has imported the keys of expected below "old/". Its scan sends one request a second.
+// importTreeWithoutFeed returns a cluster that has imported the keys of expected below "old/". Its scan sends one
+// request a second.
 func importTreeWithoutFeed(t *testing.T, directoryCount, filesPerDirectory int) (f *e2e.Fixture, expected e2e.Tree) {
-	f = e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url=", "--scan-rate=100"}, e2e.LongLease...)})
+	f = e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url=", "--scan-rate=100"}, e2e.LongLease...),
+	})
 	expected = e2e.Tree{}
 	for index := range directoryCount * filesPerDirectory {
 		key := fmt.Sprintf("%d/%d", index%directoryCount, index/directoryCount)

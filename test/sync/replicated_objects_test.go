@@ -27,7 +27,9 @@ func checkRenameOverReplica(t *testing.T, listsDirectory bool) {
 	e2e.SkipOnExternalStore(t)
 	e2e.RunInParallel(t)
 	layer := simdata.Layer{Count: 1, SizeDivisor: 1}
-	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, BaseLayer: layer, GatewayArgs: append([]string{"--queue-url="}, e2e.LongLease...)})
+	cluster := devclustertest.Start(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, BaseLayer: layer, GatewayArgs: append([]string{"--queue-url="}, e2e.LongLease...),
+	})
 	unlisted := path.Dir(layer.GetKey(0))
 	f := &e2e.Fixture{T: t, Cluster: cluster, Directory: unlisted, Bucket: s3client.New(&cluster.Info, unlisted+"/")}
 	proxy := f.StartStoreProxy()

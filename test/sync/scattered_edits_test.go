@@ -11,7 +11,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// editRecords sets the first byte of each record of path to X, saves after each recordsPerSave, and returns the new content.
+// editRecords sets the first byte of each record of path to X, saves after each recordsPerSave, and returns the new
+// content.
 func editRecords(p *e2e.Process, path, base string, recordBytes, recordsPerSave int) string {
 	p.T.Helper()
 	for start := 0; start < len(base); start += recordBytes * recordsPerSave {
@@ -42,7 +43,8 @@ func TestScatteredEditsUnderALongKeySurviveARenameBetweenShards(t *testing.T) {
 	source := directory + "records"
 	for index := range 4 {
 		target := fmt.Sprintf("%sdone%d/records", directory[:221*index], index)
-		host.RunScript(fmt.Sprintf("mkdir $(dirname %s); mv %s %s; rmdir --ignore-fail-on-non-empty $(dirname %s)", target, source, target, source))
+		host.RunScript(fmt.Sprintf("mkdir $(dirname %s); mv %s %s; rmdir --ignore-fail-on-non-empty $(dirname %s)", target,
+			source, target, source))
 		source = target
 	}
 	releaseExports()
@@ -52,7 +54,9 @@ func TestScatteredEditsUnderALongKeySurviveARenameBetweenShards(t *testing.T) {
 
 func TestSaveWaitsForTheExportOfALongExtentList(t *testing.T) {
 	const recordBytes, recordCount = 10, 36_000
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease, MountArgs: []string{"--timeout=10s"}})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease, MountArgs: []string{"--timeout=10s"},
+	})
 	host, base := f.Hosts[0], e2e.GenerateContent(1, recordBytes*recordCount)
 	f.ImportObject("records", base)
 	releaseExports := f.HoldExports("")
@@ -89,7 +93,8 @@ func TestScatteredEditsOfAFileWithManyNames(t *testing.T) {
 	edited := editRecords(f.Hosts[0], "records", base, 2, fileBytes)
 	f.WaitForObject(fmt.Sprint("link", linkCount), edited)
 	var peakKilobytes int
-	_, err := fmt.Sscan(f.Hosts[0].RunScript(fmt.Sprintf("awk '/VmHWM/ {print $2}' /proc/%d/status", f.Cluster.Gateways[0].PID())), &peakKilobytes)
+	_, err := fmt.Sscan(f.Hosts[0].RunScript(fmt.Sprintf("awk '/VmHWM/ {print $2}' /proc/%d/status",
+		f.Cluster.Gateways[0].PID())), &peakKilobytes)
 	require.NoError(t, err)
 	require.Less(t, peakKilobytes, 512<<10, "peak memory of the gateway in KiB")
 }

@@ -36,7 +36,9 @@ func TestUnansweredDeleteRestoresNoEarlierUpload(t *testing.T) {
 		require.NoError(t, err)
 		f.WaitForOutput(f.Hosts[0], "cat batch", body)
 		if batch == batchCount-1 {
-			f.ApplyToGateways(control.Rule{Action: control.LoseReply, Operations: []string{"DeleteObject"}, KeyPrefix: f.Bucket.Prefix})
+			f.ApplyToGateways(control.Rule{
+				Action: control.LoseReply, Operations: []string{"DeleteObject"}, KeyPrefix: f.Bucket.Prefix,
+			})
 		}
 		if batch < 2 {
 			f.DeleteObject("batch")

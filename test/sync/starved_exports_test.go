@@ -17,7 +17,9 @@ import (
 func TestLargeFileThatIsRenamedDuringEachUploadIsExported(t *testing.T) {
 	const size = 20 << 20
 	f := e2e.StartMinimalCluster(t)
-	f.ApplyToGateways(control.Rule{Action: control.Delay, Delay: 5 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Delay, Delay: 5 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix,
+	})
 	f.Hosts[0].RunScript(fmt.Sprintf("mkdir 0 1; truncate -s %d 0/0", size))
 	path, renameCount := "0/0", 0
 	f.WaitUntil(func() error {
@@ -44,7 +46,9 @@ func TestLargeFileThatIsRecreatedDuringEachUploadIsExported(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const size = 9 << 20
 			f := e2e.StartMinimalCluster(t)
-			f.ApplyToGateways(control.Rule{Action: control.Delay, Delay: 4 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix})
+			f.ApplyToGateways(control.Rule{
+				Action: control.Delay, Delay: 4 * time.Second, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix,
+			})
 			createFile := fmt.Sprintf("truncate -s %d report", size)
 			f.WaitUntil(func() error {
 				f.Hosts[0].RunScript(createFile + "; sleep 1; " + vacateName)
@@ -65,15 +69,19 @@ func TestEachUploadUnderAReusedTemporaryNameIsAborted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const size = 9 << 20
 			f, expected := e2e.StartMinimalCluster(t), e2e.Tree{}
-			f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix + "temporary"})
+			f.ApplyToGateways(control.Rule{
+				Action: control.Hold, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix + "temporary",
+			})
 			for _, target := range []string{"first", secondTarget} {
-				countUploads, countAborts := f.StartRequestCounter("CreateMultipartUpload"), f.StartRequestCounter("AbortMultipartUpload")
+				countUploads := f.StartRequestCounter("CreateMultipartUpload")
+				countAborts := f.StartRequestCounter("AbortMultipartUpload")
 				f.Hosts[0].RunScript(fmt.Sprintf("{ printf %d; head -c %d /dev/zero; } | cat > temporary", len(expected), size-1))
 				waitForFirstRequest(f, countUploads)
 				require.NoError(t, f.Hosts[0].Rename("temporary", target))
 				renameTime := time.Now()
 				waitForFirstRequest(f, countAborts)
-				require.Less(t, time.Since(renameTime), 18*time.Second, "the upload continued until its key had been vacant for 20 s")
+				require.Less(t, time.Since(renameTime), 18*time.Second,
+					"the upload continued until its key had been vacant for 20 s")
 				expected[target] = fmt.Sprint(len(expected)) + strings.Repeat("\x00", size-1)
 				f.WaitForTree(expected)
 			}
@@ -81,12 +89,15 @@ func TestEachUploadUnderAReusedTemporaryNameIsAborted(t *testing.T) {
 	}
 }
 
-// renameDuringExport renames a new file from "old" to "new" while its export is in flight. existing has the other keys of the bucket.
+// renameDuringExport renames a new file from "old" to "new" while its export is in flight. existing has the other keys
+// of the bucket.
 func renameDuringExport(f *e2e.Fixture, existing e2e.Tree) {
 	t := f.T
 	existing["old"] = "file"
 	holdWrites := func(key string) {
-		f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix + key})
+		f.ApplyToGateways(control.Rule{
+			Action: control.Hold, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix + key,
+		})
 	}
 	f.RunTool("sync", f.Directory)
 	holdWrites("")
@@ -116,7 +127,9 @@ func TestRenameDuringExportKeepsTheMetadataOfTheReplacedObject(t *testing.T) {
 
 func TestHugeSparseFilesDoNotBlockTheSaveOfALargeFile(t *testing.T) {
 	f := e2e.StartMinimalCluster(t)
-	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix + "huge"})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{"UploadPart"}, KeyPrefix: f.Bucket.Prefix + "huge",
+	})
 	countUploads := f.StartRequestCounter("CreateMultipartUpload")
 	f.Hosts[0].RunScript("truncate -s 64G huge{1,2,3,4}")
 	waitForFirstRequest(f, func() int { return countUploads() / 4 })

@@ -11,7 +11,9 @@ import (
 )
 
 func TestUploadThatBeginsAfterAnExportIsNoRace(t *testing.T) {
-	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: []string{"--race-window=1h"}})
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: []string{"--race-window=1h"},
+	})
 	for _, name := range []string{"uploaded", "put"} {
 		f.Hosts[0].MustWriteFile(name, "file")
 		f.WaitForObject(name, "file")
@@ -31,7 +33,9 @@ func TestKeysAreNoMoreOpenThanAMarkerWhoseEventIsLate(t *testing.T) {
 	private := map[string]string{"file-owner": "0", "file-group": "0", "file-permissions": "0040711"}
 	f.WaitForMeasuredFeed() // Until then, lookups send the listings that the store holds.
 	// The scan must not find the markers either.
-	rules := []control.Rule{{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.Bucket.Prefix, KeySuffix: "/"}}
+	rules := []control.Rule{
+		{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeyPrefix: f.Bucket.Prefix, KeySuffix: "/"},
+	}
 	f.SetStoreFaults(control.Faults{Rules: rules, Feed: control.FeedFaults{LossRate: 1}})
 	f.PutObjectWithUserMetadata("new/", "", private)
 	f.PutObjectWithUserMetadata("existing/", "", private)

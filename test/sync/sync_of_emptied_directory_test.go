@@ -27,7 +27,8 @@ func TestSyncImportsKeyThatItsWalkHasMissed(t *testing.T) {
 	var isWritten atomic.Bool
 	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
 		query := request.URL.Query()
-		if query.Get("prefix") == f.Bucket.Prefix && !query.Has("delimiter") && query.Get("max-keys") != "1" && !isWritten.Swap(true) {
+		if query.Get("prefix") == f.Bucket.Prefix && !query.Has("delimiter") && query.Get("max-keys") != "1" &&
+			!isWritten.Swap(true) {
 			f.PutObject("spool/job", "body")
 		}
 		proxy.Store.ServeHTTP(writer, request)
@@ -51,7 +52,9 @@ func TestSyncRemovesTheAncestorsOfADeletedKey(t *testing.T) {
 
 func TestPrunedDirectoryIsNotFoundOnceAnotherHostHasMissedIt(t *testing.T) {
 	t.Parallel()
-	for name, isPresent := range map[string]string{"listing": `"report" in os.listdir(remote)`, "lookup": `os.path.exists(remote + "report")`} {
+	for name, isPresent := range map[string]string{
+		"listing": `"report" in os.listdir(remote)`, "lookup": `os.path.exists(remote + "report")`,
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := e2e.UseSharedCluster(t)
 			f.ImportObject("report/part", "body")

@@ -84,7 +84,8 @@ func TestUploadThatBeginsBetweenTwoDeliveriesOfAnExportIsKept(t *testing.T) {
 	firstDelivered, uploadStarted := make(chan struct{}), make(chan struct{})
 	var isRepeated atomic.Bool
 	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
-		if e2e.IsRequestTo(request, http.MethodPut, "doc") && request.Header.Get("X-Amz-Copy-Source") != "" && !isRepeated.Swap(true) {
+		if e2e.IsRequestTo(request, http.MethodPut, "doc") && request.Header.Get("X-Amz-Copy-Source") != "" &&
+			!isRepeated.Swap(true) {
 			proxy.Store.ServeHTTP(httptest.NewRecorder(), request)
 			close(firstDelivered)
 			select {

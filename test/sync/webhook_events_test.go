@@ -15,8 +15,11 @@ import (
 // formatEvent returns an S3 notification with eventName for the current version of key.
 func formatEvent(f *e2e.Fixture, eventName, key string) string {
 	head := f.HeadObject(key)
-	return fmt.Sprintf(`{"Records":[{"eventTime":%q,"eventName":%q,"s3":{"bucket":{"name":%q},"object":{"key":%q,"size":%d,"eTag":%s,"versionId":%q}}}]}`,
-		head.LastModified.Format(time.RFC3339), eventName, *f.Bucket.Bucket, url.QueryEscape(f.Bucket.Prefix+key), *head.ContentLength, *head.ETag, *head.VersionId)
+	return fmt.Sprintf(
+		`{"Records":[{"eventTime":%q,"eventName":%q,"s3":{"bucket":{"name":%q},`+
+			`"object":{"key":%q,"size":%d,"eTag":%s,"versionId":%q}}}]}`,
+		head.LastModified.Format(time.RFC3339), eventName, *f.Bucket.Bucket, url.QueryEscape(f.Bucket.Prefix+key),
+		*head.ContentLength, *head.ETag, *head.VersionId)
 }
 
 func TestMinIOEventOfATaggedOldVersionRestoresNoFile(t *testing.T) {
@@ -41,15 +44,21 @@ func TestMinIOEventOfATaggedOldVersionRestoresNoFile(t *testing.T) {
 
 func TestLateEventOfAnImportedVersionRevertsNoPermissionChange(t *testing.T) {
 	const laterVersionCount = 6 // more than the record of a key remembers
-	for change, expected := range map[string]string{"chown 1002:1002": "1002:1002 644", "chmod 444": "1001:1001 444", "chmod 664": "1001:1001 664"} {
+	for change, expected := range map[string]string{
+		"chown 1002:1002": "1002:1002 644", "chmod 444": "1001:1001 444", "chmod 664": "1001:1001 664",
+	} {
 		t.Run(change, func(t *testing.T) {
 			e2e.SkipUnlessRoot(t)
 			f := e2e.StartMinimalCluster(t)
 			postEvent := f.StartWebhook()
-			f.PutObjectWithUserMetadata("doc", "first", map[string]string{"file-owner": "1001", "file-group": "1001", "file-permissions": "0100644"})
+			f.PutObjectWithUserMetadata("doc", "first", map[string]string{
+				"file-owner": "1001", "file-group": "1001", "file-permissions": "0100644",
+			})
 			lateEvent := formatEvent(f, "ObjectCreated:Put", "doc")
 			f.WaitForOutput(f.Hosts[0], "cat doc", "first")
-			f.ApplyToGateways(control.Rule{Action: control.Throttle, Operations: []string{"PutObject", "CopyObject"}, KeyPrefix: f.Bucket.Prefix})
+			f.ApplyToGateways(control.Rule{
+				Action: control.Throttle, Operations: []string{"PutObject", "CopyObject"}, KeyPrefix: f.Bucket.Prefix,
+			})
 			f.Hosts[0].RunScript(change + " doc")
 			for index := range laterVersionCount {
 				f.ImportObject("doc", fmt.Sprint("later ", index))

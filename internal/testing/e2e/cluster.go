@@ -68,7 +68,9 @@ func getSharedCluster(t *testing.T) *devcluster.Cluster {
 	sharedClusterMutex.Lock()
 	defer sharedClusterMutex.Unlock()
 	if sharedCluster == nil {
-		config := devcluster.Config{Binary: devclustertest.BuildBinary(t), Hosts: 3, ExternalStore: GetExternalStore(), GatewayArgs: LongLease}
+		config := devcluster.Config{
+			Binary: devclustertest.BuildBinary(t), Hosts: 3, ExternalStore: GetExternalStore(), GatewayArgs: LongLease,
+		}
 		var err error
 		config.Directory, err = os.MkdirTemp("", "duplexfs-shared-")
 		require.NoError(t, err)

@@ -22,7 +22,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
 )
 
-// StartClusterWithShortTimeout makes the mount of AddHostWithShortTimeout f.Hosts[0]. setPartitioned separates it from the gateway.
+// StartClusterWithShortTimeout makes the mount of AddHostWithShortTimeout f.Hosts[0]. setPartitioned separates it from
+// the gateway.
 func StartClusterWithShortTimeout(t *testing.T, gatewayArgs []string) (f *Fixture, setPartitioned func(bool)) {
 	f = StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: gatewayArgs})
 	f.Hosts = []*Process{f.AddHostWithShortTimeout(), f.Hosts[0]}
@@ -37,7 +38,9 @@ func StartClusterWithShortTimeout(t *testing.T, gatewayArgs []string) (f *Fixtur
 
 // StartMinimalCluster gives a test one gateway, one store node and one host, whose requests it can count.
 func StartMinimalCluster(t *testing.T, gatewayArguments ...string) *Fixture {
-	return StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append(gatewayArguments, LongLease...)})
+	return StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append(gatewayArguments, LongLease...),
+	})
 }
 
 // StartClusterWithoutEagerImports returns once its gateway imports the new keys of the directory "in", which has mode,
@@ -53,7 +56,9 @@ func StartClusterWithoutEagerImports(t *testing.T, mode string) *Fixture {
 
 // StartDistantCluster widens the windows between the requests of one system call.
 func StartDistantCluster(t *testing.T) *Fixture {
-	return StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, RoundTrip: 2 * time.Millisecond, GatewayArgs: LongLease})
+	return StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, RoundTrip: 2 * time.Millisecond, GatewayArgs: LongLease,
+	})
 }
 
 // UseUnownedPrefix gives a parallel test a prefix that no cluster owns, on the external store or a simulated one.
@@ -93,7 +98,9 @@ func StartClusterWithSettableClocks(t *testing.T, config devcluster.Config) (f *
 		config.Binary = filepath.Join(t.TempDir(), "duplexfs")
 		require.NoError(t, testbuild.BuildPackage(t.Context(), "duplexfs.dev/duplexfs/cmd/duplexfs", config.Binary))
 	}
-	config.Hosts, config.GatewayArgs, config.Env = 1, append(config.GatewayArgs, LongLease...), []string{testbuild.ClockVariable + "=" + clockDirectory}
+	config.Hosts, config.GatewayArgs, config.Env = 1, append(config.GatewayArgs, LongLease...), []string{
+		testbuild.ClockVariable + "=" + clockDirectory,
+	}
 	return StartPrivateCluster(t, config), clockDirectory
 }
 
@@ -110,7 +117,9 @@ func StartClusterWithUnlistedDirectory(t *testing.T) *Fixture {
 	SkipOnExternalStore(t)
 	RunInParallel(t)
 	layer := simdata.Layer{Count: 1, SizeDivisor: 1}
-	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, BaseLayer: layer, GatewayArgs: LongLease, FaultInjection: true})
+	cluster := devclustertest.Start(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, BaseLayer: layer, GatewayArgs: LongLease, FaultInjection: true,
+	})
 	unlisted := path.Dir(layer.GetKey(0))
 	return &Fixture{T: t, Cluster: cluster, Directory: unlisted, Bucket: s3client.New(&cluster.Info, unlisted+"/")}
 }
@@ -121,7 +130,10 @@ func (f *Fixture) StartSuccessorCluster() *devcluster.Cluster {
 		gateway.Kill()
 	}
 	info := &f.Cluster.Info
-	store := &devcluster.ExternalStore{Endpoint: info.S3Endpoint, Region: "us-east-1", Bucket: info.Bucket, AccessKey: info.AccessKey, SecretKey: info.SecretKey}
+	store := &devcluster.ExternalStore{
+		Endpoint: info.S3Endpoint, Region: "us-east-1", Bucket: info.Bucket, AccessKey: info.AccessKey,
+		SecretKey: info.SecretKey,
+	}
 	successor := devclustertest.Start(f.T, devcluster.Config{
 		Gateways: 1, Hosts: 1, ExternalStore: store, Transfer: devcluster.TransferAtOnce, GatewayArgs: LongLease,
 	})

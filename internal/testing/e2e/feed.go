@@ -37,7 +37,8 @@ func (f *Fixture) WaitForQueuedEvents(expectedCount int64) {
 	})
 }
 
-// StartWebhook restarts the first gateway with a webhook and gatewayArguments. postEvent returns once it has handled event.
+// StartWebhook restarts the first gateway with a webhook and gatewayArguments. postEvent returns once it has handled
+// event.
 func (f *Fixture) StartWebhook(gatewayArguments ...string) (postEvent func(event string)) {
 	const token = "0123456789abcdef"
 	t, tokenPath := f.T, filepath.Join(f.T.TempDir(), "token")
@@ -45,7 +46,9 @@ func (f *Fixture) StartWebhook(gatewayArguments ...string) (postEvent func(event
 	address, err := f.Cluster.ReserveAddress("webhook")
 	require.NoError(t, err)
 	gateway := f.Cluster.Gateways[0]
-	gateway.Args = slices.Concat(gateway.Args, gatewayArguments, []string{"--webhook-listen", address, "--webhook-token-file", tokenPath})
+	gateway.Args = slices.Concat(gateway.Args, gatewayArguments, []string{
+		"--webhook-listen", address, "--webhook-token-file", tokenPath,
+	})
 	f.RestartFirstGateway()
 	return func(event string) {
 		f.WaitUntil(func() error {

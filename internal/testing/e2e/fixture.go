@@ -138,7 +138,8 @@ func (p *Process) RunScript(script string) string {
 // RunTool runs an administrative command of duplexfs, and returns its JSON output.
 func (f *Fixture) RunTool(arguments ...string) string {
 	f.T.Helper()
-	output, err := exec.CommandContext(f.T.Context(), f.Cluster.Config.Binary, append(arguments, "--json", "--cluster", f.Cluster.InfoPath())...).CombinedOutput()
+	output, err := exec.CommandContext(f.T.Context(), f.Cluster.Config.Binary,
+		append(arguments, "--json", "--cluster", f.Cluster.InfoPath())...).CombinedOutput()
 	require.NoError(f.T, err, "%s", output)
 	return string(output)
 }
@@ -199,7 +200,8 @@ func normalizeTree(files Tree) Tree {
 	normalized := Tree{}
 	paths := slices.Sorted(maps.Keys(files))
 	for index, path := range paths {
-		if isParent := strings.HasSuffix(path, "/") && index+1 < len(paths) && strings.HasPrefix(paths[index+1], path); isParent || path == "" {
+		if isParent := strings.HasSuffix(path, "/") && index+1 < len(paths) &&
+			strings.HasPrefix(paths[index+1], path); isParent || path == "" {
 			continue
 		}
 		name := conflictTagPattern.ReplaceAllString(path, ".conflict")
@@ -335,7 +337,9 @@ func (f *Fixture) HoldExports(keyPrefix string) (release func()) {
 		f.WaitForHeldRequests(false)
 	})
 	f.T.Cleanup(release)
-	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: WriteOperations, KeyPrefix: f.Bucket.Prefix + keyPrefix})
+	f.ApplyToGateways(control.Rule{
+		Action: control.Hold, Operations: WriteOperations, KeyPrefix: f.Bucket.Prefix + keyPrefix,
+	})
 	return release
 }
 

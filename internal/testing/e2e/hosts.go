@@ -60,7 +60,8 @@ func (f *Fixture) ExpireLease(whilePaused func()) {
 func (f *Fixture) WaitForLockWaiters(expected int) {
 	f.T.Helper()
 	f.WaitUntil(func() error {
-		if count := strings.Count(strings.ReplaceAll(f.RunTool("locks", "list"), " ", ""), `"waiting":true`); count != expected {
+		if count := strings.Count(strings.ReplaceAll(f.RunTool("locks", "list"), " ", ""),
+			`"waiting":true`); count != expected {
 			return fmt.Errorf("%d lock requests wait, expected %d", count, expected)
 		}
 		return nil

@@ -27,7 +27,9 @@ func (f *Fixture) PutObjectWithUserMetadata(key, body string, metadata map[strin
 
 func (f *Fixture) DeleteVersionPermanently(key, versionID string) {
 	f.T.Helper()
-	_, err := f.Bucket.SDK.DeleteObject(f.T.Context(), &s3.DeleteObjectInput{Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), VersionId: &versionID})
+	_, err := f.Bucket.SDK.DeleteObject(f.T.Context(), &s3.DeleteObjectInput{
+		Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key), VersionId: &versionID,
+	})
 	require.NoError(f.T, err)
 }
 
@@ -70,18 +72,24 @@ func FillLargeFileBacklog(t *testing.T, hostCount int) *Fixture {
 var PrivateFileMetadata = map[string]string{"file-owner": "1001", "file-group": "1001", "file-permissions": "0100600"}
 
 func (f *Fixture) DeleteNoncurrentVersions() {
-	versions, err := f.Bucket.SDK.ListObjectVersions(f.T.Context(), &s3.ListObjectVersionsInput{Bucket: f.Bucket.Bucket, Prefix: &f.Bucket.Prefix})
+	versions, err := f.Bucket.SDK.ListObjectVersions(f.T.Context(), &s3.ListObjectVersionsInput{
+		Bucket: f.Bucket.Bucket, Prefix: &f.Bucket.Prefix,
+	})
 	require.NoError(f.T, err)
 	for _, version := range versions.Versions {
 		if !*version.IsLatest {
-			_, err := f.Bucket.SDK.DeleteObject(f.T.Context(), &s3.DeleteObjectInput{Bucket: f.Bucket.Bucket, Key: version.Key, VersionId: version.VersionId})
+			_, err := f.Bucket.SDK.DeleteObject(f.T.Context(), &s3.DeleteObjectInput{
+				Bucket: f.Bucket.Bucket, Key: version.Key, VersionId: version.VersionId,
+			})
 			require.NoError(f.T, err)
 		}
 	}
 }
 
 func (f *Fixture) HeadObject(key string) *s3.HeadObjectOutput {
-	head, err := f.Bucket.SDK.HeadObject(f.T.Context(), &s3.HeadObjectInput{Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key)})
+	head, err := f.Bucket.SDK.HeadObject(f.T.Context(), &s3.HeadObjectInput{
+		Bucket: f.Bucket.Bucket, Key: f.Bucket.GetFullKey(key),
+	})
 	require.NoError(f.T, err)
 	return head
 }

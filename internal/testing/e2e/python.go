@@ -36,7 +36,8 @@ def send_file(descriptor):
         return copy.read()
 
 def require_equal(actual, expected):
-    assert actual == expected, f"actual is {actual!r:.200} ({len(repr(actual))}), expected {expected!r:.200} ({len(repr(expected))})"
+    assert actual == expected, \
+        f"actual is {actual!r:.200} ({len(repr(actual))}), expected {expected!r:.200} ({len(repr(expected))})"
 
 def require_eio(function):
     try:
@@ -194,7 +195,8 @@ func FinishLockedRead(t *testing.T, reader *SuspendedScript) string {
 	return strings.TrimSpace(string(content))
 }
 
-// PathDescriptorPrelude defines two openers that are not related. Each runs a function in its own process, one call at a time.
+// PathDescriptorPrelude defines two openers that are not related. Each runs a function in its own process, one call at
+// a time.
 const PathDescriptorPrelude = `
 import ctypes, multiprocessing
 

@@ -26,7 +26,8 @@ func (f *Fixture) WaitForClusterStatus(isExpected func(*admin.Status) bool) (rep
 	f.T.Helper()
 	f.WaitUntil(func() error {
 		// The command fails while the cluster is not healthy.
-		output, runErr := exec.CommandContext(f.T.Context(), f.Cluster.Config.Binary, "status", "--json", "--cluster", f.Cluster.InfoPath()).Output()
+		output, runErr := exec.CommandContext(f.T.Context(), f.Cluster.Config.Binary, "status", "--json", "--cluster",
+			f.Cluster.InfoPath()).Output()
 		report = &admin.Status{}
 		if err := json.Unmarshal(output, report); err != nil {
 			return errors.Join(runErr, err)
@@ -41,7 +42,9 @@ func (f *Fixture) WaitForClusterStatus(isExpected func(*admin.Status) bool) (rep
 
 func (f *Fixture) WaitForClusterProblem(fragment string) *admin.Status {
 	f.T.Helper()
-	return f.WaitForClusterStatus(func(report *admin.Status) bool { return strings.Contains(report.FormatHealth(), fragment) })
+	return f.WaitForClusterStatus(func(report *admin.Status) bool {
+		return strings.Contains(report.FormatHealth(), fragment)
+	})
 }
 
 // ReadCounter returns the sum over the running gateways of the metric name, which has no labels.
@@ -90,8 +93,8 @@ func (f *Fixture) WaitForImportsFromEvents(prefix string) {
 
 const defaultShardCount = 12
 
-// GetPlacements returns the placement of each shard, once each gateway leads its share of them. A late start of the store
-// impairs the gateways, so the leaders can differ from those of the initial layout.
+// GetPlacements returns the placement of each shard, once each gateway leads its share of them. A late start of the
+// store impairs the gateways, so the leaders can differ from those of the initial layout.
 func (f *Fixture) GetPlacements() (placements []membership.Placement) {
 	credentials, err := pki.LoadCredentials(f.Cluster.Hosts[0].TLSDirectory)
 	require.NoError(f.T, err)

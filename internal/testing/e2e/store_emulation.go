@@ -19,8 +19,9 @@ const (
 	sealedETag = `"20000f00afd23eed82040ff3281278137b30bc1fa25ba72cb000d863cdb896e16042e1fc00b82377b26a6591962d6c72"`
 )
 
-// MinIOProxy gives the simulated store the directories of MinIO with SSE-S3. Markers have no version id, the alias NAME__XLDIR__,
-// and another ETag in HEAD and If-Match than in listings. An emptied directory stays a common prefix. Nothing is listed below a key with a version.
+// MinIOProxy gives the simulated store the directories of MinIO with SSE-S3. Markers have no version id, the alias
+// NAME__XLDIR__, and another ETag in HEAD and If-Match than in listings. An emptied directory stays a common prefix.
+// Nothing is listed below a key with a version.
 type MinIOProxy struct {
 	*Fixture
 	Store http.Handler
@@ -45,7 +46,8 @@ func (p *MinIOProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	case isMarker && request.Method == http.MethodPut:
 		p.putMarker(writer, request, key)
 	case query.Has("delimiter") && strings.Contains(query.Get("prefix"), "/probe/"):
-		_, _ = fmt.Fprintf(writer, "<ListBucketResult><CommonPrefixes><Prefix>%s/</Prefix></CommonPrefixes></ListBucketResult>", query.Get("prefix"))
+		_, _ = fmt.Fprintf(writer,
+			"<ListBucketResult><CommonPrefixes><Prefix>%s/</Prefix></CommonPrefixes></ListBucketResult>", query.Get("prefix"))
 	case p.isBelowObject(request, query.Get("prefix")):
 		_, _ = io.WriteString(writer, "<ListBucketResult></ListBucketResult>")
 	default:
@@ -58,7 +60,8 @@ func (p *MinIOProxy) isBelowObject(request *http.Request, prefix string) bool {
 	if key == "" {
 		return false
 	}
-	listing, err := p.Bucket.SDK.ListObjectVersions(request.Context(), &s3.ListObjectVersionsInput{Bucket: p.Bucket.Bucket, Prefix: &key})
+	listing, err := p.Bucket.SDK.ListObjectVersions(request.Context(),
+		&s3.ListObjectVersionsInput{Bucket: p.Bucket.Bucket, Prefix: &key})
 	return err == nil && len(listing.Versions) > 0 && *listing.Versions[0].Key == key
 }
 
@@ -90,7 +93,9 @@ func (p *MinIOProxy) putMarker(writer http.ResponseWriter, request *http.Request
 		WriteStoreError(writer, http.StatusPreconditionFailed, "PreconditionFailed")
 		return
 	}
-	if _, err := p.Bucket.SDK.PutObject(request.Context(), &s3.PutObjectInput{Bucket: p.Bucket.Bucket, Key: &key, Metadata: ParseUserMetadata(request)}); err != nil {
+	if _, err := p.Bucket.SDK.PutObject(request.Context(), &s3.PutObjectInput{
+		Bucket: p.Bucket.Bucket, Key: &key, Metadata: ParseUserMetadata(request),
+	}); err != nil {
 		panic(http.ErrAbortHandler)
 	}
 	writer.Header().Set("ETag", emptyETag)
@@ -107,7 +112,8 @@ func StartProxiedSeaweedFSCluster(t *testing.T, writeObjects func(*Fixture)) (*F
 	f, proxy := StartProxiedCluster(t, "--queue-url=")
 	info := &f.Cluster.Info
 	client := buckettest.OpenConfig(t, bucket.Config{
-		Endpoint: info.S3Endpoint, Region: info.Region, Bucket: info.Bucket, Credentials: credentials.NewStaticCredentialsProvider(info.AccessKey, info.SecretKey, ""),
+		Endpoint: info.S3Endpoint, Region: info.Region, Bucket: info.Bucket,
+		Credentials: credentials.NewStaticCredentialsProvider(info.AccessKey, info.SecretKey, ""),
 	})
 	f.Cluster.Gateways[0].Kill()
 	proxy.SetHandler((&buckettest.SeaweedFSProxy{Store: proxy.Store, Client: client, SDK: f.Bucket.SDK}).ServeHTTP)

@@ -29,7 +29,9 @@ type StoreProxy struct {
 // StartProxiedCluster returns a cluster of one gateway, whose S3 requests pass through the proxy.
 func StartProxiedCluster(t *testing.T, gatewayArguments ...string) (*Fixture, *StoreProxy) {
 	// The first process has no feed, because the queue would give events to its last receive after it has ended.
-	f := StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, LongLease...)})
+	f := StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: append([]string{"--queue-url="}, LongLease...),
+	})
 	f.RunTool("sync", f.Directory)
 	return f, f.StartStoreProxy(gatewayArguments...)
 }
@@ -47,10 +49,14 @@ func (f *Fixture) StartStoreProxy(gatewayArguments ...string) *StoreProxy {
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 	}}
 	proxy.SetHandler(proxy.Store.ServeHTTP)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { (*proxy.Handler.Load())(writer, request) }))
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		(*proxy.Handler.Load())(writer, request)
+	}))
 	t.Cleanup(server.Close)
 	gateway := f.Cluster.Gateways[0]
-	gateway.Args = slices.Concat(gateway.Args, []string{"--s3-endpoint", server.URL, "--queue-url", f.Cluster.Info.QueueURL}, gatewayArguments)
+	gateway.Args = slices.Concat(gateway.Args, []string{
+		"--s3-endpoint", server.URL, "--queue-url", f.Cluster.Info.QueueURL,
+	}, gatewayArguments)
 	f.RestartFirstGateway()
 	f.Cluster.WaitForBucketProbes(t.Context())
 	return proxy
