@@ -2,6 +2,7 @@ package nfs
 
 import (
 	"os"
+	"sync"
 	"testing"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -81,4 +82,39 @@ func TestShareReservationLastsAcrossATakeoverOnlyIfReclaimed(t *testing.T) {
 	require.NoError(t, err)
 	_, err = other.OpenFile(ctx, directory, makeOpen("reclaimed", nfsv4.OPEN4_SHARE_ACCESS_WRITE))
 	requireStatus(t, nfsv4.NFS4ERR_SHARE_DENIED, err)
+}
+
+func TestExactlyOneOfConflictingShareReservationsIsGranted(t *testing.T) {
+	const roundCount = 40
+	f := newFixture(t)
+	f.writeFile("report", "content")
+	var clients []*nfsclient.Client
+	for _, address := range f.cluster.Info.NFSAddresses {
+		client := f.connectClient(address)
+		clients = append(clients, client, client)
+	}
+	directory := f.lookupPath(clients[0], f.name)
+	for round := range roundCount {
+		files, errs := make([]*nfsclient.File, len(clients)), make([]error, len(clients))
+		var opens sync.WaitGroup
+		for index, client := range clients {
+			arguments := makeReservingOpen("report", nfsv4.OPEN4_SHARE_ACCESS_READ, nfsv4.OPEN4_SHARE_DENY_BOTH)
+			arguments.Owner.Owner = []byte{byte(index)}
+			if index == round%(2*len(clients)) { // Half of the rounds also have an open without a reservation.
+				arguments.ShareDeny = nfsv4.OPEN4_SHARE_DENY_NONE
+			}
+			opens.Go(func() { files[index], errs[index] = client.OpenFile(t.Context(), directory, arguments) })
+		}
+		opens.Wait()
+		grantCount := 0
+		for index, err := range errs {
+			if err != nil {
+				requireStatus(t, nfsv4.NFS4ERR_SHARE_DENIED, err)
+				continue
+			}
+			grantCount++
+			require.NoError(t, files[index].Close(t.Context()))
+		}
+		require.Equal(t, 1, grantCount, "round %d", round)
+	}
 }

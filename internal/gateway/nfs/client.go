@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 	"github.com/cespare/xxhash/v2"
@@ -79,9 +78,8 @@ type client struct {
 	// longNames has the names that do not fit their file handles.
 	longNames *boundedMap[fileHandle, string]
 
-	// redirectTimes is on clock.Now. Each key has only a location or only an inode.
-	redirectTimes   *boundedMap[model.FileRef, time.Duration]
-	unusedViewCount atomic.Uint32
+	// redirects has keys with only a location, and keys with only an inode. Additions require mutex.
+	redirects *boundedMap[model.FileRef, *redirect]
 	// changeCount numbers the drafts, and failureCount counts their failed publications.
 	changeCount, failureCount atomic.Uint64
 
@@ -183,7 +181,7 @@ func (c *compound) registerClient(arguments *nfsv4.ExchangeId4args) (found *clie
 		preservesUnlinked: preservesUnlinked(arguments.EiaClientImplId),
 		openers:           newBoundedMap[openerKey, user](maxOpenerCount),
 		directories:       newBoundedMap[model.InodeID, knownDirectory](maxKnownDirectoryCount),
-		redirectTimes:     newBoundedMap[model.FileRef, time.Duration](maxRedirectCount),
+		redirects:         newBoundedMap[model.FileRef, *redirect](maxRedirectCount),
 		longNames:         newBoundedMap[fileHandle, string](maxLongNameCount),
 	}
 	found.creationSequence = uint32(makeRandomID())

@@ -41,9 +41,11 @@ type openCall struct {
 	*compound
 	mode  openMode
 	owner string
-	// deny is a set of OPEN4_SHARE_DENY bits. reservations has what the call has added for it, until an open has that.
+	// deny is a set of OPEN4_SHARE_DENY bits. reservations has what the call has added for it.
 	deny         uint32
 	reservations []*namespace.Reservation
+	// keepsReservations means that an open has them.
+	keepsReservations bool
 	// creation is nil unless the open may create the file.
 	creation    *attributeChange
 	isExclusive bool
@@ -61,11 +63,7 @@ func (c *compound) openFile(arguments *nfsv4.Open4args) error {
 	if call.mode == 0 || call.mode > readWriteMode || call.deny > nfsv4.OPEN4_SHARE_DENY_BOTH {
 		return errInvalid
 	}
-	defer func() {
-		if len(call.reservations) > 0 {
-			c.convertError(c.client.replaceReservations(call.reservations))
-		}
-	}()
+	defer call.settleReservations()
 	err := cmp.Or(call.parseCreation(arguments.Openhow), c.client.checkStateLimit())
 	if err != nil {
 		return err
@@ -142,6 +140,7 @@ func (c *openCall) openName(name string) error {
 	if err != nil {
 		return err
 	}
+	defer func() { c.client.recordOpenByName(location, c.current.handle) }()
 	// Linux takes equal values to mean that the file has existed.
 	c.results.Cinfo.Before = getChangeAttribute(c.current.stat)
 	c.results.Cinfo.After = c.results.Cinfo.Before
@@ -325,7 +324,7 @@ func (c *openCall) finishOpen(file *openFile, v *view, opened *session.File, has
 	open := v.opens[index]
 	open.addFile(opened, c.mode)
 	if c.deny&^open.getDeny() != 0 {
-		open.reservations, c.reservations = append(open.reservations, c.reservations...), nil
+		open.reservations, c.keepsReservations = append(open.reservations, c.reservations...), true
 	}
 	open.mode, open.hasChanged = open.mode|c.mode, open.hasChanged || hasChanged
 	open.mayRead.Store(open.mode.hasRead())

@@ -1,7 +1,9 @@
 package nfs
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -25,14 +27,18 @@ import (
 // A share reservation excludes the opens of NFS hosts on every gateway. Few opens have one, so those pay for all:
 //
 //  1. Each gateway has a copy of the cluster's reservations, which it checks under the mutex of the file at each open.
-//  2. An open with a reservation adds it to the cluster's. It then has each gateway renew its copy and look for a
-//     conflicting open. It waits out the copy of a gateway that is down.
+//  2. An open with a reservation adds it to the cluster's as pending. It then has each gateway renew its copy and look
+//     for a conflicting open. It waits out the copy of a gateway that is down.
+//  3. It confirms the reservation, or removes it.
 //
-// So of two conflicting opens at least one sees the other.
+// So of two conflicting opens at least one sees the other. A file has at most one pending reservation, and an open that
+// meets it waits for step 3. So only an open that has succeeded denies another.
 
 const (
 	reservationCopyLifetime = 2 * time.Second
-	errShareDenied          = statusError(nfsv4.NFS4ERR_SHARE_DENIED)
+	// pendingPollInterval separates the attempts of an open that has met a pending reservation.
+	pendingPollInterval = 10 * time.Millisecond
+	errShareDenied      = statusError(nfsv4.NFS4ERR_SHARE_DENIED)
 )
 
 // checkOpens is step 2 on one gateway. It fails with status.WouldBlock if an open conflicts.
@@ -77,19 +83,29 @@ func (s *Server) fetchReservations(ctx context.Context, minTime time.Duration) (
 // makeReservationOwner is the same on every gateway.
 func (c *client) makeReservationOwner(owner string) uint64 { return c.id ^ makeOwnerID(owner) }
 
-// checkReservations is step 1. It fails with refusal if another owner denies mode.
-func (c *client) checkReservations(inode model.InodeID, owner string, mode openMode, refusal error) error {
+// checkReservations is step 1. It fails with refusal if another owner denies mode, and with errDelay if that is pending.
+func (c *client) checkReservations(inode model.InodeID, owner string, mode openMode, refusal error) (result error) {
 	ctx, now := c.remote.NewCallContext(), clock.Now()
-	isConflict := func(other namespace.Reservation) bool {
-		return other.Deny&uint32(mode) != 0 && other.Owner != c.makeReservationOwner(owner)
-	}
 	for _, minTime := range [...]time.Duration{now - reservationCopyLifetime, now} { // A reservation can have ended.
 		current, err := c.server.fetchReservations(ctx, minTime)
-		if err != nil || !slices.ContainsFunc(current.byInode[inode], isConflict) {
+		if err != nil {
 			return err
 		}
+		result = nil
+		for _, other := range current.byInode[inode] {
+			switch {
+			case other.Deny&uint32(mode) == 0 || other.Owner == c.makeReservationOwner(owner):
+			case other.IsPending:
+				result = cmp.Or[error](result, errDelay)
+			default:
+				result = refusal
+			}
+		}
+		if result == nil {
+			break
+		}
 	}
-	return refusal
+	return result
 }
 
 // findConflictingOpen is checkOpens. s is nil if the gateway has no export.
@@ -190,7 +206,7 @@ func (c *client) replaceReservations(removed []*namespace.Reservation, added ...
 	}
 	_, err := namespace.SetReservations.Call(c.remote.NewCallContext(), c.server.Shards, model.RootDirectory.Home(),
 		command)
-	set.isUnsent = remote.IsOutcomeUnknown(err)
+	set.isUnsent = remote.IsOutcomeUnknown(err) || err != nil && len(added) > 0
 	if err == nil {
 		set.members = append(set.members, added...)
 	}
@@ -215,36 +231,71 @@ func (c *client) adoptReservations(ctx context.Context, t *takeover) error {
 }
 
 // lockForOpen returns the openFile of inode with its mutex, unless c conflicts with a reservation or with an open.
-func (c *openCall) lockForOpen(inode model.InodeID) (*openFile, error) {
-	err := c.addReservation(inode)
+func (c *openCall) lockForOpen(inode model.InodeID) (file *openFile, err error) {
+	err = c.addReservation(inode)
 	if err != nil {
 		return nil, err
 	}
-	file := c.client.lockFile(inode)
-	err = c.client.checkReservations(inode, c.owner, c.mode, errShareDenied)
-	if err != nil {
-		c.client.unlockFile(file)
-		return nil, err
-	}
-	return file, nil
+	err = c.retryWhilePending(func() error {
+		file = c.client.lockFile(inode)
+		err := c.client.checkReservations(inode, c.owner, c.mode, errShareDenied)
+		if err != nil {
+			c.client.unlockFile(file)
+		}
+		return err
+	})
+	return file, err
 }
 
-// addReservation is step 2. The end of the OPEN removes what it has not given to an open.
+// retryWhilePending repeats attempt while it fails with errDelay. After callTimeout it leaves that to the host.
+func (c *openCall) retryWhilePending(attempt func() error) error {
+	for deadline := clock.Now() + callTimeout; ; {
+		err := attempt()
+		if !errors.Is(err, errDelay) || clock.Now() > deadline || clock.Sleep(c.ctx, pendingPollInterval) != nil {
+			return err
+		}
+	}
+}
+
+// addReservation is step 2.
 func (c *openCall) addReservation(inode model.InodeID) error {
 	if c.deny == nfsv4.OPEN4_SHARE_DENY_NONE {
 		return nil
 	}
-	added := &namespace.Reservation{Inode: inode, Owner: c.client.makeReservationOwner(c.owner), Deny: c.deny}
+	added := &namespace.Reservation{
+		Inode: inode, Owner: c.client.makeReservationOwner(c.owner), Deny: c.deny, IsPending: true,
+	}
 	_, err := c.client.remote.AwaitTrustedLease(c.client.remote.NewCallContext())
 	if err != nil {
 		return err
 	}
-	err = c.client.replaceReservations(c.reservations, added)
-	c.reservations = []*namespace.Reservation{added}
+	err = c.retryWhilePending(func() error {
+		err := c.client.replaceReservations(c.reservations, added)
+		c.reservations = []*namespace.Reservation{added}
+		if status.Is(err, status.WouldBlock) {
+			return errDelay
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	return c.server.checkAllGateways(c.ctx, added)
+}
+
+// settleReservations is step 3. If its command fails, a later one repeats it.
+func (c *openCall) settleReservations() {
+	if len(c.reservations) == 0 {
+		return
+	}
+	removed := c.reservations
+	if set := &c.client.reservations; c.keepsReservations {
+		set.mutex.Lock()
+		set.isUnsent = set.isUnsent || removed[0].IsPending
+		removed[0].IsPending, removed = false, nil
+		set.mutex.Unlock()
+	}
+	c.convertError(c.client.replaceReservations(removed))
 }
 
 // reclaimReservation gives c the reservation that the lease of t has for it. It fails if that has ended.

@@ -75,9 +75,10 @@ func (c *client) makeObject(location model.Location, stat model.Stat) object {
 	if stat.Kind == model.KindDirectory {
 		return c.makeDirectoryObject(location, stat, 0)
 	}
-	handle, shown := c.selectLookupHandle(c.makeHandle(location, &stat), &stat)
+	shown := c.findShownView(&stat)
+	handle := c.selectLookupHandle(c.makeHandle(location, &stat), shown)
 	if shown != nil {
-		stat = shown.GetStat()
+		stat = shown.file.GetStat()
 	}
 	return object{handle: handle, stat: &stat, location: location}
 }

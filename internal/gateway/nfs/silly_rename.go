@@ -70,7 +70,7 @@ type replacement struct {
 func (c *compound) deferRemoval(removed *leavingEntry) bool {
 	owner, location, caller := c.client, removed.location, c.user.getCaller()
 	// The flag of an OPEN covers only its own handle, which must be the one that the client has for the name.
-	handle, _ := owner.selectLookupHandle(owner.makeHandle(location, removed.stat), removed.stat)
+	handle := owner.getCachedHandle(owner.makeHandle(location, removed.stat), removed.stat)
 	if !owner.preservesUnlinked || owner.findView(handle) == nil {
 		return false
 	}

@@ -1,16 +1,13 @@
 package nfs
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/session"
-	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // A client has one page cache for each file handle, and opens a file by the handle that it has cached for the name.
@@ -19,15 +16,7 @@ import (
 //  1. Each view has its own handle. view.accepts says which opens share one.
 //  2. An OPEN by a handle that does not suit it fails with NFS4ERR_STALE. Linux then forgets that handle for the name,
 //     but not for its descriptors, and sends an OPEN by name, whose reply has the right one.
-//  3. Another process can bring a handle back in between, and Linux retries only so often. So for redirectDuration
-//     each LOOKUP of that name returns an unused handle, which makes the last retry go by name too.
-
-const (
-	redirectDuration = time.Second
-	maxRedirectCount = 4096
-	// unusedViewFlag marks the view numbers of rule 3. The others are small, and reused so that caches stay valid.
-	unusedViewFlag = 1 << 31
-)
+//  3. Linux repeats an open only once, so the server must not refuse that attempt too: see redirects.go.
 
 // openMode is the share access of an open, or of all opens of a view.
 type openMode uint32
@@ -185,41 +174,14 @@ func (c *client) refreshView(v *view) {
 	}
 }
 
-// redirectOpen refuses an open by handle, and starts the period of rule 3.
-func (c *client) redirectOpen(handle fileHandle) error {
-	// The name can have another inode now, and the inode another name.
-	c.redirectTimes.setValue(model.FileRef{Location: handle.location}, clock.Now())
-	c.redirectTimes.setValue(model.FileRef{Inode: handle.inode}, clock.Now())
-	return errStale
-}
-
-func (c *client) isRedirected(handle fileHandle) bool {
-	return slices.ContainsFunc([]model.FileRef{{Location: handle.location}, {Inode: handle.inode}},
-		func(key model.FileRef) bool {
-			redirectTime, isFound := c.redirectTimes.findValue(key)
-			return isFound && clock.Now()-redirectTime < redirectDuration
-		})
-}
-
-// selectLookupHandle returns the handle for a LOOKUP of the file with newest, whose first handle is plain. content is
-// that of the view that the lookup describes, or nil.
-func (c *client) selectLookupHandle(plain fileHandle, newest *model.Stat) (handle fileHandle, content *session.File) {
-	views := c.listViews(plain.inode)
-	var shown *view
-	for _, candidate := range views {
+// findShownView returns the view that a lookup of the file with newest describes, or nil.
+func (c *client) findShownView(newest *model.Stat) (shown *view) {
+	for _, candidate := range c.listViews(newest.Inode) {
 		isCurrent := candidate.getContent() != nil && candidate.file.CanJoin(newest) &&
 			candidate.file.GetStat().Revision >= newest.Revision
 		if isCurrent && (shown == nil || candidate.getMode() >= shown.getMode()) {
 			shown = candidate
 		}
 	}
-	handle = numberHandle(views, plain)
-	if shown != nil {
-		handle, content = shown.handle, shown.file
-	}
-	if plain.kind == model.KindFile && c.isRedirected(plain) {
-		handle = plain
-		handle.viewNumber = unusedViewFlag | c.unusedViewCount.Add(1)
-	}
-	return handle, content
+	return shown
 }

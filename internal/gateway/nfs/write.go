@@ -112,7 +112,7 @@ func (c *compound) changeWithoutOpen(v *view, change func(*view) error) error {
 		return err
 	}
 	if v != nil && (v.getContent() == nil || !v.getMode().hasWrite()) { // Its readers must keep their snapshot.
-		return c.client.redirectOpen(v.handle)
+		return c.client.refuseHandle(v.handle, 0)
 	}
 	if v != nil {
 		err = c.user.checkOpenAccess(v.file.GetStat().Attributes, writeMode)

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -28,6 +29,8 @@ type Reservation struct {
 	Inode model.InodeID
 	Owner uint64
 	Deny  uint32
+	// IsPending means that its open can still be denied. Invariant: an inode has at most one such reservation.
+	IsPending bool
 }
 
 // ReservationList is the response of ListReservations.
@@ -41,7 +44,8 @@ type SetReservationsCommand struct {
 }
 
 var (
-	// SetReservations replaces those of a lease, unless a command with a greater sequence number has.
+	// SetReservations replaces those of a lease, unless a command with a greater sequence number has. It fails with
+	// status.WouldBlock if an inode would have two pending ones.
 	SetReservations = statemachine.NewCommand[SetReservationsCommand, wire.Empty](1347, "namespace.set_reservations")
 	// ListReservations returns those of all leases.
 	ListReservations = statemachine.NewQuery[wire.Empty, ReservationList](1348, "namespace.list_reservations")
@@ -71,9 +75,26 @@ func setReservations(txn *statemachine.Txn, command *SetReservationsCommand) (*w
 		return nil, err
 	case addedCount > 0 && len(listReservations(txn))+addedCount > maxReservationCount:
 		return nil, status.Errorf(status.NoSpace, "the limit is %d share reservations", maxReservationCount)
+	case hasSecondPendingReservation(txn, command):
+		return nil, status.Errorf(status.WouldBlock, "another share reservation of the file is pending")
 	}
 	kv.SetRecord(txn, makeReservationKey(command.ID.Epoch), command)
 	return nil, nil
+}
+
+func hasSecondPendingReservation(reader kv.Reader, command *SetReservationsCommand) bool {
+	if !slices.ContainsFunc(command.Reservations, func(own Reservation) bool { return own.IsPending }) {
+		return false
+	}
+	isReplaced := func(stored Reservation) bool { return stored.Epoch == command.ID.Epoch }
+	isPending := map[model.InodeID]bool{}
+	for _, reservation := range append(slices.DeleteFunc(listReservations(reader), isReplaced), command.Reservations...) {
+		if reservation.IsPending && isPending[reservation.Inode] {
+			return true
+		}
+		isPending[reservation.Inode] = isPending[reservation.Inode] || reservation.IsPending
+	}
+	return false
 }
 
 func listReservations(reader kv.Reader) (reservations []Reservation) {

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Reservation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -23,6 +23,7 @@ func (z *Reservation) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Owner)
 	o = msgp.AppendUint32(o, z.Deny)
+	o = msgp.AppendBool(o, z.IsPending)
 	return
 }
 
@@ -67,6 +68,14 @@ func (z *Reservation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPending, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPending")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -81,7 +90,7 @@ func (z *Reservation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reservation) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + z.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + z.Epoch.Msgsize() + z.Inode.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

@@ -1,0 +1,129 @@
+package nfs
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
+)
+
+// After a refused OPEN, Linux makes one more attempt. If another process has brought a handle back for the name, that
+// attempt compares it with the result of a LOOKUP, and opens by name only if they differ. No request says which process
+// has sent it, so the server never knows that the attempt is over. Each later LOOKUP of a redirected file therefore
+// returns another handle, which has no view.
+//
+// The handle of a writer is the exception. Only through that does a stat of the name flush the writer's cached pages. A
+// LOOKUP returns it again once each refusal has been followed by an OPEN by name, and writerDelay has passed.
+
+const (
+	maxRedirectCount = 4096
+	// unusedViewFlag marks the view numbers of those handles. The others are small, and reused so that caches stay valid.
+	unusedViewFlag = 1 << 31
+	// unusedViewCount bounds them for one revision, since a client keeps an inode for each in one hash chain.
+	unusedViewCount = 256
+	// writerDelay covers an OPEN by name that another process has sent before the last attempt.
+	writerDelay = time.Second
+)
+
+// redirect describes a file of which the server has refused a handle.
+type redirect struct {
+	mutex sync.Mutex
+	// awaitedOpenCount is the number of refused OPENs that no OPEN by name has followed.
+	awaitedOpenCount int
+	// writerTime is on clock.Now. Before it, no LOOKUP returns the handle of a writer.
+	writerTime  time.Duration
+	lookupCount uint32
+	// lastHandle is that which the host has last been given for the name.
+	lastHandle fileHandle
+}
+
+// listRedirectKeys has two results, because the name can get another inode, and the inode another name.
+func listRedirectKeys(handle fileHandle) [2]model.FileRef {
+	return [...]model.FileRef{{Location: handle.location}, {Inode: handle.inode}}
+}
+
+// findRedirect returns nil unless the name or the inode of handle has been redirected.
+func (c *client) findRedirect(handle fileHandle) *redirect {
+	for _, key := range listRedirectKeys(handle) {
+		found, isFound := c.redirects.findValue(key)
+		if isFound && handle.kind == model.KindFile {
+			return found
+		}
+	}
+	return nil
+}
+
+// redirectOpen refuses an OPEN by handle.
+func (c *client) redirectOpen(handle fileHandle) error { return c.refuseHandle(handle, 1) }
+
+// refuseHandle returns the error for a request with handle, whose repetition has openCount OPENs by name.
+func (c *client) refuseHandle(handle fileHandle, openCount int) error {
+	c.mutex.Lock()
+	r := c.findRedirect(handle)
+	if r == nil {
+		r = &redirect{lookupCount: rand.Uint32()}
+	}
+	for _, key := range listRedirectKeys(handle) {
+		c.redirects.setValue(key, r)
+	}
+	c.mutex.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.awaitedOpenCount, r.writerTime = r.awaitedOpenCount+openCount, clock.Now()+writerDelay
+	return errStale
+}
+
+// recordOpenByName follows an OPEN of location, which has made result the current file handle unless it has failed.
+func (c *client) recordOpenByName(location model.Location, result fileHandle) {
+	location.Name = location.Name[:min(len(location.Name), maxHandleNameBytes)]
+	r := c.findRedirect(fileHandle{kind: model.KindFile, inode: result.inode, location: location})
+	if r == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastHandle = result
+	if r.awaitedOpenCount > 0 {
+		r.awaitedOpenCount, r.writerTime = r.awaitedOpenCount-1, clock.Now()+writerDelay
+	}
+}
+
+// selectLookupHandle returns the handle for a LOOKUP of a file, whose first handle is plain. shown is the result of
+// findShownView.
+func (c *client) selectLookupHandle(plain fileHandle, shown *view) fileHandle {
+	r := c.findRedirect(plain)
+	if r == nil {
+		return c.getUsualHandle(plain, shown)
+	}
+	views := c.listViews(plain.inode)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if shown != nil && shown.getMode().hasWrite() && r.awaitedOpenCount == 0 && clock.Now() >= r.writerTime {
+		r.lastHandle = shown.handle
+	} else {
+		r.lookupCount++
+		plain.viewNumber = unusedViewFlag | r.lookupCount%unusedViewCount<<16 // numberHandle adds to the low bits.
+		r.lastHandle = numberHandle(views, plain)
+	}
+	return r.lastHandle
+}
+
+// getCachedHandle returns the handle that the host has for the name of the file with newest, if it has any.
+func (c *client) getCachedHandle(plain fileHandle, newest *model.Stat) fileHandle {
+	r := c.findRedirect(plain)
+	if r == nil {
+		return c.getUsualHandle(plain, c.findShownView(newest))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.lastHandle
+}
+
+func (c *client) getUsualHandle(plain fileHandle, shown *view) fileHandle {
+	if shown != nil {
+		return shown.handle
+	}
+	return numberHandle(c.listViews(plain.inode), plain)
+}
