@@ -1,5 +1,3 @@
-// Package s3sim owns the assembly of the simulated store: a sharded, replicated and versioned object
-// store that is reached through the S3 and SQS wire protocols, with an admin API that injects faults.
 package s3sim
 
 import (

@@ -186,3 +186,16 @@ At `c07ada0`, 318 runs from seed 41000 made 6,761,980 operations under 4,940 fau
 | 43052 | A write rightly failed under a lock that had expired over 20 s earlier, during a strict save. In a second run a `flock` did so after a strict `open`. | Faults count from the open of the handle. |
 | 42096 | `ESTALE` from `stat` of a moved directory. | The pruning above, which that build lacked. Its remaining cases can still fail a run. |
 | 42006 | P6: a save that raced with a slow PUT is only a noncurrent version. The store's clock jumped 6 s between the two, and the event was lost. | **Not fixed**; see [races.md](../decisions/races.md). |
+
+Those 318 runs by campaign:
+
+| Runs | Operations | Writes | Faults | Result |
+|---|---|---|---|---|
+| `--seed 41000 --runs 100` | 2,486,380 | 584,639 | 1,500 | 3 false reports. 1 undecidable copy. |
+| `--seed 42000 --runs 100 --round-trip 2ms` | 2,035,411 | 468,110 | 1,467 | **1 violation of P6** after a jump of the store's clock, and **1 `ESTALE`**. 2 false reports. 1 undecidable copy. |
+| 20 runs of `--strict` | 251,833 | 65,914 | 290 | 3 false reports. 1 undecidable copy. |
+| 50 runs of `--workloads contended,locked,mmap,metadata --round-trip 2ms --fault-interval 3s` | 674,366 | 93,037 | 1,194 | No violation |
+| 10 runs of `--workloads large-tree` | 114,092 | 55,734 | 143 | No violation |
+| 10 runs of `gateway-kill` | 285,706 | 82,420 | 42 | No violation and no failed operation. Longest save 3.4 s. 2 undecidable copies. |
+| 8 runs of `gateway-destroy`, 5 gateways | 242,285 | 69,261 | 2 gateways each | No violation and no failed operation. Longest save 3.3 s. |
+| 20 other runs | 671,907 | 133,691 | 296 | No violation |

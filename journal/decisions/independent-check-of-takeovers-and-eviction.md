@@ -49,7 +49,7 @@ Open, and without a loss of saved bytes:
 
 - In 9 of 126 races, all three conflicting NFS opens got `NFS4ERR_SHARE_DENIED`.
 - Once, a lock holder's rename over a document succeeded and became a conflict copy. The only PUT was 7 s older, four saves had replaced it, and leaders had been killed since.
-  That fits the margin in the limits of `docs/sync.md`, but the record lacks the temporary file's directory, so it is not proven to be that case.
+  That fits the margin in `docs/limits.md`, but the record lacks the temporary file's directory, so it is not proven to be that case.
 - A SIGTERM to the successor around the commit of a takeover ended the mount, as it does for any serving process.
 
 Reports that were no bug: `ENOENT` while a restart had uncovered a mount point; `EXDEV` for a file with hard links; an append seen first on its own host; `EIO` for an edit that lost;

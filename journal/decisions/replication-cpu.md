@@ -88,3 +88,28 @@ the whole scheduler is 5% of a saturated gateway, and a handler that waits for t
 
 A large value is written twice on each replica, to the log and to a blob file. Referring to it in the log would halve that, and
 would need garbage collection of segments.
+
+## The layer by itself, at `36d97cb7` or earlier
+
+Single runs on a 32-core AMD EPYC VM with one virtual disk. Three nodes run in one process, over TCP without TLS. Each command looks
+up a new key and stores it, and is paced. CPU is the sum for the three replicas.
+
+    GOMAXPROCS=8 go test ./internal/cluster/replication -run - -bench 'Propose|Read' -benchtime 2s
+
+| Command | Clients | Commands/s | p50, ms | p99, ms | CPU, µs |
+|---|---|---|---|---|---|
+| 200 B | 1 | 2,050 | 0.46 | 1.1 | 663 |
+| 200 B | 64 | 35,000 | 1.6 | 5.4 | 69 |
+| 200 B | 1,000 | 188,000 | 3.8 | 23 | 37 |
+| 16 KiB | 1 | 1,270 | 0.65 | 2.8 | 1,132 |
+| 16 KiB | 64 | 12,100 | 4.9 | 12 | 395 |
+| 16 KiB | 1,000 | 15,300 | 40 | 353 | 342 |
+
+A linearizable read of a cached key takes 0.44 µs.
+
+    go test ./internal/cluster/replication -run - -bench Restart -benchtime 50000000x
+
+| Keys on one node, inserted at full speed | Peak memory, with a 256 MiB cache | Restart, including replay and election |
+|---|---|---|
+| 5 million (2 runs) | 482 to 486 MiB | 1.4 to 2.8 s |
+| 50 million | 763 MiB | 2.2 s |

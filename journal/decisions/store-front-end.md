@@ -80,3 +80,40 @@ An index in memory would save up to 0.8 cores, but its size would follow the num
 - One processor: 5.25 cores (one run). A flush or a sync would then stop all requests, and 0.6x would saturate a node.
 - Ending the write rounds of all nodes together would share Raft rounds, but would send 18 MB to the disk at once.
 - One row per version instead of two, with the newest only in the table of current objects: at most 0.3 cores (estimate), for a change of format.
+
+## Rates of the store, at `36d97cb7` or earlier
+
+`duplexfs bench store` sends requests straight to the store and checks every answer. The figures are ranges of three runs with 3 nodes and the client
+on the same 4 cores of a busy VM, with `nice -n -10`. Those cores limit the rates. Objects have 11 KB on average.
+
+    duplexfs bench store --gateways 1 --objects 30000 --large-mib 256
+
+| Request | Per second | CPU of all nodes |
+|---|---|---|
+| PUT | 6,300 to 7,500 | 284 to 318 µs |
+| HEAD | 19,300 to 23,100 | 72 to 84 µs |
+| GET | 14,500 to 17,400 | 117 to 129 µs |
+| Conditional copy | 11,900 to 12,400 | 148 to 159 µs |
+| Key in a conditional DeleteObjects | 35,000 to 49,000 | 39 to 50 µs |
+| Key in one sequential listing | 142,000 to 160,000 | 5 to 6 µs |
+| Listing of a directory of 10 keys | 20,200 to 24,100 | 70 to 93 µs |
+| MiB written in 8 streams, to 3 replicas | 94 to 95 | 21 ms |
+| MiB read in 8 streams, just after the write | 540 to 840 | 1.8 to 3.1 ms |
+
+Those phases last seconds, include a cold start, and run beside a gateway that imports their events. `--mix-load` stops the gateways and sends what the
+claims peak causes: 18,000 PUTs, whose events it consumes, 6,000 GETs, 10,000 HEADs and 2,300 listings a second.
+
+    duplexfs bench store --gateways 1 --seed-objects 1000000 --mix-load 0.3 --mix-duration 16s
+
+That run takes 1.9 to 2.0 cores, which is 6.4 to 6.6 when scaled to the peak. Medians are 5 ms for a read and 60 to 64 ms for a PUT.
+
+A busy node trades latency for CPU time, so a high rate needs hundreds of concurrent requests:
+
+| A node | From this rate on that node |
+|---|---|
+| Collects writes for up to 60 ms, and stores their bodies as one file | 300 writes/s |
+| Collects reads of other nodes' shards for up to 2 ms | 300 such reads/s |
+| Looks for requests once a millisecond | About 1,500 requests/s |
+
+A node's memory does not grow with the number of objects. It has `--cache-size` for state, 192 MiB for the bodies that it wrote last,
+192 MiB for large uploads, and up to 128 KiB for each small PUT in progress. The largest node peaked at 844 MiB.

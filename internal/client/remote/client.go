@@ -1,7 +1,3 @@
-// Package remote is a client's connection to the gateways: its lease, the deadlines and retries of its mutations,
-// routing, the caches of directories and blocks, chunk holds, and the renewal and handover of locks.
-//
-// It knows nothing of open files or of callers. What it must know of them, it asks an Observer.
 package remote
 
 import (

@@ -1,9 +1,3 @@
-// Package session owns one host's opens, saves, names and locks, for any front end. It decides when a handle is saved
-// or advanced, and does the I/O for that through package remote. Callers are opaque ids.
-//
-// One mutex guards all state. Each exported method takes it once, and every other function requires it. Only
-// runUnlocked and the waits release it, so any call that takes a context can see the state change. A turn keeps the
-// other calls of one handle or one lock owner out meanwhile.
 package session
 
 import (

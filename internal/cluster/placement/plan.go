@@ -1,5 +1,3 @@
-// Package placement owns the choice of nodes for replicas and leaders: a pure planner, and the
-// controller that runs it on the leader of the system shard.
 package placement
 
 import (

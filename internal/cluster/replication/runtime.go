@@ -1,9 +1,3 @@
-// Package replication owns the Raft groups of a node: their shared log, applied state, elections,
-// leader leases, snapshots and membership. It does not interpret commands.
-//
-// One goroutine at a time, the loop, owns all Raft state and never waits for a sync or for the network. A
-// writer goroutine syncs the log, each replica has an applier goroutine, and each connection has
-// its own goroutines. docs/replication.md describes the protocols.
 package replication
 
 import (

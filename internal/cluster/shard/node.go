@@ -1,6 +1,3 @@
-// Package shard owns the assembly of one node: it runs the state machines of package machine on
-// Raft groups, moves the messages between them, and follows the cluster's placement. Gateways and
-// store nodes are both built on it.
 package shard
 
 import (

@@ -1,8 +1,3 @@
-// Package bucket owns the gateway's access to the object store: the S3 calls that it needs, the
-// mapping of file attributes to object metadata, the capability probe, and the change feeds.
-//
-// Keys are relative to Config.Prefix. A read is retried after a transient failure. A write that can
-// create a version is sent once and has a bounded lifetime; see Condition and IsOutcomeUnknown.
 package bucket
 
 import (

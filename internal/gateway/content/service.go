@@ -1,5 +1,3 @@
-// Package content owns the movement of file bytes: it reads extents from chunks and object
-// versions, and writes a revision to the bucket with as few transferred bytes as it can.
 package content
 
 import (

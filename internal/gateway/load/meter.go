@@ -1,5 +1,3 @@
-// Package load owns the recent counts of mount calls by host, directory and locked file, the
-// throttle of hosts that would starve the others, and the gates at which new work waits for CPU.
 package load
 
 import (

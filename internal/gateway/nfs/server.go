@@ -1,11 +1,3 @@
-// Package nfs owns the gateway's NFSv4.1 server (RFC 8881), a front end of the client core. Each NFS client is one
-// session.Session with its own lease, and connects to the gateways as a host with the limits of its export.
-//
-// A client caches the pages of a file by its file handle, so each content that the host has open, a view, has a
-// handle of its own: see views.go.
-//
-// The mutexes are taken in this order: that of an openFile, which is held during I/O, then that of the Server or of a
-// client, which are not.
 package nfs
 
 import (

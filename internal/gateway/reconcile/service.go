@@ -1,6 +1,3 @@
-// Package reconcile owns the gateway's synchronization with the bucket. It consumes the change feed,
-// schedules the procedures of package engine for each shard that the node leads, and answers the
-// mount server's requests to check the bucket.
 package reconcile
 
 import (

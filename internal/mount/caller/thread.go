@@ -1,8 +1,3 @@
-// Package caller owns what a mount learns about the processes that call it. It is the only reader of their files in
-// /proc, and it changes nothing in them.
-//
-// A caller is blocked in a file operation while it is inspected. A process in execve locks most of its /proc files
-// and then closes descriptors, which can wait for the mount. Each function that can meet that lock says so.
 package caller
 
 import (

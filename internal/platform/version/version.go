@@ -1,4 +1,3 @@
-// Package version identifies this build, and the cluster version in which it acts. See docs/formats.md.
 package version
 
 import "sync/atomic"

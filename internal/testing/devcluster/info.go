@@ -16,7 +16,7 @@ import (
 // InfoFile is the name of the file in the cluster directory that holds Info while the cluster serves.
 const InfoFile = "cluster.json"
 
-// Info describes a running cluster to tools. docs/dev-cluster.md documents its JSON form.
+// Info describes a running cluster to tools. Its JSON form is written atomically, and later versions may add fields.
 type Info struct {
 	S3Endpoint string `json:"s3_endpoint"`
 	Region     string `json:"region"`

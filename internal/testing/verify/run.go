@@ -1,5 +1,3 @@
-// Package verify checks the promises P1 to P7 from outside. A run records the operations of real
-// clients while faults are injected, waits for both sides to converge, and checks the record.
 package verify
 
 import (

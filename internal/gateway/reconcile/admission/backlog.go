@@ -1,5 +1,3 @@
-// Package admission owns the back-pressure on saves: it measures the export backlog of one gateway,
-// and makes a save wait while its export would be late.
 package admission
 
 import (

@@ -1,6 +1,3 @@
-// Package engine owns the procedures that reconcile the bucket with the namespace: import, export,
-// audit, listing and repair. Each is sequential code over small interfaces, so a test can interleave
-// them at every request. Package reconcile decides when they run.
 package engine
 
 import (

@@ -1,5 +1,3 @@
-// Package health owns what a gateway knows about its bucket: whether that answers, and how far its
-// change feed is behind.
 package health
 
 import (

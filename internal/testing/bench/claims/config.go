@@ -1,6 +1,3 @@
-// Package claims owns the claims benchmark: hosts work on documents through their mounts while
-// services PUT and GET the same documents. The load is open loop, every read is checked, and so is
-// the final state of both sides. docs/benchmarks.md defines the workload.
 package claims
 
 import (

@@ -16,7 +16,7 @@ const (
 	maxLimitedSaveSize = 1 << 20
 )
 
-// Report holds the figures of a run. docs/benchmarks.md explains each field.
+// Report holds the figures of a run. The package comment explains them.
 type Report struct {
 	Parameters
 	Mounts            int `json:"mounts"`

@@ -1,8 +1,3 @@
-// Package faults injects a seeded schedule of faults into a development cluster.
-//
-// Each domain (gateways, store nodes, hosts, bucket requests, the feed) has its own sequence of
-// faults. The sequences run concurrently, so faults occur alone and combined. Disks are damaged only
-// within a fixed minority of each tier, which is the limit of P1, or after the cluster reports that it is healthy.
 package faults
 
 import (

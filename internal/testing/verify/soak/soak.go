@@ -1,5 +1,3 @@
-// Package soak runs the claims workload for a long time under random faults. It checks every answer,
-// that the resources of gateways and mounts do not grow, and that both sides end equal.
 package soak
 
 import (

@@ -1,5 +1,3 @@
-// Package workload runs the clients of the checker on real mounts and on the S3 API, and records
-// every operation. The constants of type history.Workload describe the access patterns.
 package workload
 
 import (
