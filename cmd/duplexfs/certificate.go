@@ -15,6 +15,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/progress"
 	"duplexfs.dev/duplexfs/internal/security/enrollment"
@@ -83,7 +84,7 @@ func revokeCertificate(ctx context.Context, call systemCall, isSerial bool) erro
 			serials = append(serials, certificate.Serial)
 		}
 	}
-	if err := admin.NewClient(call.client.Router).StoreRevocations(ctx, serials); err != nil {
+	if err := recovery.StoreRevocations(ctx, admin.NewClient(call.client.Router), serials); err != nil {
 		return fmt.Errorf("the certificate is revoked, but duplexfs recover could undo that; repeat the command to record it in the bucket: %w", err)
 	}
 	if len(revoked.Holders) == 0 {

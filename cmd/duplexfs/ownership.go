@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 )
 
 func init() {
@@ -43,7 +44,12 @@ func showOwners(ctx context.Context, call systemCall) error {
 type transferOptions struct{ skipsWait bool }
 
 func (o *transferOptions) transferOwnership(ctx context.Context, call systemCall) error {
-	err := admin.NewClient(call.client.Router).TransferOwnership(ctx, o.skipsWait, func(wait time.Duration) {
+	client := admin.NewClient(call.client.Router)
+	err := recovery.RepeatEarlierRevocations(ctx, client)
+	if err != nil {
+		return err
+	}
+	err = client.TransferOwnership(ctx, o.skipsWait, func(wait time.Duration) {
 		fmt.Fprintf(os.Stderr, "waiting up to %v until the former owner can no longer act\n", wait)
 	})
 	if err != nil {

@@ -10,10 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 )
 
 type recoverOptions struct {
-	admin.RecoveryOptions
+	recovery.Options
 	lost          []uint
 	auditLogPaths []string
 }
@@ -43,7 +44,7 @@ func (o *recoverOptions) recoverCluster(ctx context.Context, call systemCall) er
 			return fmt.Errorf("--audit-logs: %w", err)
 		}
 		defer file.Close()
-		auditLog, err := admin.DecodeAuditLog(file)
+		auditLog, err := recovery.DecodeAuditLog(file)
 		if err != nil {
 			return fmt.Errorf("--audit-logs %s: %w", path, err)
 		}
@@ -53,11 +54,11 @@ func (o *recoverOptions) recoverCluster(ctx context.Context, call systemCall) er
 		o.Lost = append(o.Lost, uint64(id))
 	}
 	o.ReportProgress = func(step string) { fmt.Fprintln(os.Stderr, step) }
-	o.PrintReport = func(report *admin.RecoveryReport) (err error) {
+	o.PrintReport = func(report *recovery.Report) (err error) {
 		for _, file := range auditLogs {
 			err = errors.Join(err, report.AddAuditLog(file))
 		}
 		return errors.Join(err, call.printReport(report, report.Print))
 	}
-	return admin.NewClient(call.client.Router).Recover(ctx, o.RecoveryOptions)
+	return recovery.Run(ctx, admin.NewClient(call.client.Router), o.Options)
 }

@@ -8,11 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/restore"
 	"duplexfs.dev/duplexfs/internal/platform/progress"
 )
 
 type restoreOptions struct {
-	admin.RestoreOptions
+	restore.Options
 	timeText string
 }
 
@@ -56,7 +57,7 @@ func (o *restoreOptions) restorePath(ctx context.Context, call systemCall) (err 
 	}
 	bar := progress.NewBar("keys", 0)
 	o.Path, o.ReportProgress = call.arguments[0], func(keyCount int) { bar.Set(int64(keyCount)) }
-	report, err := admin.NewClient(call.client.Router).Restore(ctx, o.RestoreOptions)
+	report, err := restore.Run(ctx, admin.NewClient(call.client.Router), o.Options)
 	bar.Finish()
 	if err != nil {
 		return err

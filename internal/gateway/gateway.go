@@ -26,7 +26,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/nfs"
 	"duplexfs.dev/duplexfs/internal/gateway/ownership"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
+	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
+	"duplexfs.dev/duplexfs/internal/gateway/restore"
 	"duplexfs.dev/duplexfs/internal/gateway/state"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -103,11 +105,14 @@ func runServices(
 		Node: node, Bucket: client, Content: contents, Chunks: chunks, Syncer: syncer, Resolver: directories,
 		Load: meter, NFS: nfsServer, LeaseDuration: config.LeaseDuration,
 	}
+	recoveryServer := &recovery.Server{Server: adminServer}
 	adminServer.Ownership = ownership.NewWatcher(ownership.Config{
-		Bucket: client, AwaitClusterID: node.AwaitClusterID, CheckRemoval: adminServer.CheckRemoval,
+		Bucket: client, AwaitClusterID: node.AwaitClusterID, CheckRemoval: recoveryServer.CheckRemoval,
 		Address: node.Address(), LeaseDuration: config.LeaseDuration,
 	})
 	adminServer.Register()
+	recoveryServer.Register()
+	(&restore.Server{Server: adminServer}).Register()
 	webServer, err := web.NewServer(config.Web, node, syncer)
 	if err != nil {
 		return err

@@ -133,7 +133,7 @@ func (s *Status) addTransferProblems(replies []membership.Reply[nodeStatus]) {
 			s.addFailingReads(reply.Node, "downloads", report.FailingDownloads, report.AreDownloadsFailing)
 			s.addFailingReads(reply.Node, "listings", report.FailingListings, report.AreListingsFailing)
 			s.AddProblem(report.CanaryWriteFailure != "", "gateway %d cannot measure the lag of the change feed: %s",
-				reply.Node, quoteText(report.CanaryWriteFailure))
+				reply.Node, QuoteText(report.CanaryWriteFailure))
 		}
 	}
 	s.AddProblem(s.importOverdue > maxHealthyLag, "imports are %.0f s behind", s.importOverdue.Seconds())
@@ -144,7 +144,7 @@ func (s *Status) addFailingReads(
 	node membership.NodeID, kind string, reads reconcile.FailingReads, areAllFailing bool,
 ) {
 	s.AddProblem(reads.Count > 0 && !areAllFailing, "%d recent %s of gateway %d below %q failed: %s",
-		reads.Count, kind, node, "/"+reads.Prefix, quoteText(reads.Cause))
+		reads.Count, kind, node, "/"+reads.Prefix, QuoteText(reads.Cause))
 }
 
 // addAdvice adds the actions that a healthy cluster can need too.
@@ -155,7 +155,7 @@ func (s *Status) addAdvice(replies []membership.Reply[nodeStatus]) {
 		report := &reply.Response.Sync
 		s.addAction(report.CanaryRemovalFailure != "", "Delete markers accumulate below .duplexfs/canary/. Permit "+
 			"s3:DeleteObjectVersion there, or expire them with a lifecycle rule: %s",
-			quoteText(report.CanaryRemovalFailure))
+			QuoteText(report.CanaryRemovalFailure))
 		s.addAction(report.ThrottledRate > 0, "The bucket throttles writes below %q, so gateway %d slows "+
 			"saves there to %.0f a second.", "/"+report.ThrottledPrefix, reply.Node, report.ThrottledRate)
 		s.addAction(report.AreChecksLate(), "The checks of gateway %d for lost events are %.0f s late, so one "+
@@ -191,7 +191,7 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 		return
 	}
 	s.Condition = map[string]string{"yes": "degraded", "partly": "partial outage", "no": "outage"}[serving.Value]
-	s.addAction(s.unrecoveredCount > 0, "Unless duplexfs recover is running, run it again.")
+	s.addAction(s.UnrecoveredCount > 0, "Unless duplexfs recover is running, run it again.")
 	s.addAction(hasSkippedMessages, "Report the stack in the gateway's log. Its fix will apply the message.")
 	hasAbsentNode := false
 	for _, node := range s.Nodes {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 )
 
 func TestCompressedAuditLogIsReadOrRefused(t *testing.T) {
@@ -20,12 +20,12 @@ func TestCompressedAuditLogIsReadOrRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, writer.Close())
 	for content, expected := range map[string]string{"": "", line: line, compressed.String(): line} {
-		auditLog, err := admin.DecodeAuditLog(strings.NewReader(content))
+		auditLog, err := recovery.DecodeAuditLog(strings.NewReader(content))
 		require.NoError(t, err)
 		text, err := io.ReadAll(auditLog)
 		require.NoError(t, err)
 		require.Equal(t, expected, string(text))
 	}
-	_, err = admin.DecodeAuditLog(strings.NewReader("\xfd7zXZ\x00"))
+	_, err = recovery.DecodeAuditLog(strings.NewReader("\xfd7zXZ\x00"))
 	require.ErrorContains(t, err, "decompress it first")
 }

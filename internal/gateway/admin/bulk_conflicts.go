@@ -75,7 +75,7 @@ func (c *Client) ResolveConflicts(
 	var mutex sync.Mutex
 	result := &BulkResolution{CauseByPath: map[string]string{}}
 	groups := slices.Collect(maps.Values(copiesByOriginal))
-	_ = runConcurrently(ctx, groups, func(ctx context.Context, group *[]Conflict) error {
+	_ = RunConcurrently(ctx, groups, func(ctx context.Context, group *[]Conflict) error {
 		var err error
 		for _, conflict := range *group {
 			if err == nil {
@@ -109,7 +109,7 @@ func (c *Client) resolveListedCopy(ctx context.Context, conflict *Conflict, keep
 // Print writes r as text.
 func (r *BulkResolution) Print(output io.Writer) {
 	for _, path := range slices.Sorted(maps.Keys(r.CauseByPath)) {
-		fmt.Fprintf(output, "%s: %s\n", quoteText(path), quoteText(r.CauseByPath[path]))
+		fmt.Fprintf(output, "%s: %s\n", QuoteText(path), QuoteText(r.CauseByPath[path]))
 	}
 	fmt.Fprintf(output, "Resolved: %d. Failed: %d.\n", r.ResolvedCount, len(r.CauseByPath))
 }

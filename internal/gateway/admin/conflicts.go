@@ -62,11 +62,11 @@ func (c *Client) ListConflicts(ctx context.Context, root string) ([]Conflict, er
 		return nil, err
 	}
 	pathPrefix := strings.Join(append(names, ""), "/")
-	paths := &pathUpdater{caller: c.caller}
-	conflicts, err := collectFromShards(ctx, c.caller, func(ctx context.Context, shardID statemachine.ShardID) (conflicts []Conflict, err error) {
+	paths := &pathUpdater{caller: c.Caller}
+	conflicts, err := collectFromShards(ctx, c.Caller, func(ctx context.Context, shardID statemachine.ShardID) (conflicts []Conflict, err error) {
 		var after model.Location
 		for hasMore := true; hasMore; {
-			page, err := namespace.ListConflicts.Call(ctx, c.caller, shardID, new(after))
+			page, err := namespace.ListConflicts.Call(ctx, c.Caller, shardID, new(after))
 			if err != nil {
 				return nil, err
 			}
@@ -91,7 +91,7 @@ func (c *Client) ListConflicts(ctx context.Context, root string) ([]Conflict, er
 }
 
 func describeConflict(info namespace.ConflictInfo) Conflict {
-	copyPath := encodeEntryPath(info.Path)
+	copyPath := EncodeEntryPath(info.Path)
 	return Conflict{
 		Kind: KindConflict, Path: copyPath,
 		OriginalPath: path.Join(path.Dir(copyPath), path.Base(info.Conflict.OriginalPath)),
@@ -170,7 +170,7 @@ func (c *Client) resolveConflictCopy(
 				return nil, err
 			}
 		}
-		resolution, err := callGateway(ctx, c, conflict.Path, resolveMethod, &resolveRequest{conflict.Path, conflict.location, keep, name})
+		resolution, err := CallGateway(ctx, c, conflict.Path, resolveMethod, &resolveRequest{conflict.Path, conflict.location, keep, name})
 		if !status.Is(err, status.WouldBlock) || attempt == maxResolveAttemptCount {
 			return resolution, err
 		}

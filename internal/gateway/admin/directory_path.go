@@ -17,7 +17,7 @@ func (c *Client) GetDirectoryPath(ctx context.Context, directory model.InodeID) 
 	if directory == model.RootDirectory {
 		return "", nil
 	}
-	reply, err := callGateway(ctx, c, "", directoryPathMethod, &model.FileRef{Inode: directory})
+	reply, err := CallGateway(ctx, c, "", directoryPathMethod, &model.FileRef{Inode: directory})
 	if err != nil {
 		return "", err
 	}

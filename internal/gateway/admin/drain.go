@@ -30,7 +30,7 @@ func (c *Client) Drain(ctx context.Context, reportRemaining func(keyCount uint64
 	if _, err := c.awaitExports(ctx, reportRemaining); err != nil {
 		return nil, err
 	}
-	_, err := callGateway(ctx, c, "", storePermissionsMethod, &wire.Empty{})
+	_, err := CallGateway(ctx, c, "", storePermissionsMethod, &wire.Empty{})
 	if err != nil {
 		return nil, fmt.Errorf("store the permissions that objects lack: %w", err)
 	}
@@ -79,13 +79,13 @@ func (c *Client) awaitExports(ctx context.Context, reportRemaining func(keyCount
 // haveOverlappingUploadsEnded is false if a shard does not answer.
 func (c *Client) haveOverlappingUploadsEnded(ctx context.Context) bool {
 	listWaits := func(ctx context.Context, shard statemachine.ShardID) ([]uploadWait, error) {
-		wait, err := membership.CallShard(ctx, c.router, shard, uploadWaitMethod, &stuckWorkRequest{uint32(shard)})
+		wait, err := membership.CallShard(ctx, c.Router, shard, uploadWaitMethod, &stuckWorkRequest{uint32(shard)})
 		if err != nil || wait.Remaining == 0 {
 			return nil, err
 		}
 		return []uploadWait{*wait}, nil
 	}
-	waits, err := collectFromShards(ctx, c.caller, listWaits)
+	waits, err := collectFromShards(ctx, c.Caller, listWaits)
 	return err == nil && len(waits) == 0
 }
 
@@ -99,8 +99,8 @@ func (c *Client) sumStuckWork(ctx context.Context, current *Status) (total stuck
 	if current.StuckCount == 0 {
 		return total, nil
 	}
-	parts, err := collectFromShards(ctx, c.caller, func(ctx context.Context, shard statemachine.ShardID) ([]stuckWork, error) {
-		part, err := membership.CallShard(ctx, c.router, shard, stuckWorkMethod, &stuckWorkRequest{uint32(shard)})
+	parts, err := collectFromShards(ctx, c.Caller, func(ctx context.Context, shard statemachine.ShardID) ([]stuckWork, error) {
+		part, err := membership.CallShard(ctx, c.Router, shard, stuckWorkMethod, &stuckWorkRequest{uint32(shard)})
 		if err != nil {
 			return nil, err
 		}

@@ -25,7 +25,7 @@ const maxListedPageProblems = 100
 var pageCheckMethod = rpc.NewMethod[pageCheckRequest, pageCheckReply](1264, "admin.check_pages")
 
 func (s *Server) registerPageCheck() {
-	rpc.Handle(s.Node.Mux(), pageCheckMethod, allowedRoles, s.servePageCheck)
+	rpc.Handle(s.Node.Mux(), pageCheckMethod, AllowedRoles, s.servePageCheck)
 }
 
 func describeState(leader *shard.Leader) *StateStatus {
@@ -90,7 +90,7 @@ func (s *Status) addEvictionAdvice() {
 	s.addAction(state.LostPage != "", "Operations on some files fail. Put that object back below .duplexfs/evicted/, "+
 		"or run duplexfs recover.")
 	s.addAction(state.Failure != "", "The state cannot be evicted, so it can outgrow --state-limit: %s",
-		quoteText(state.Failure))
+		QuoteText(state.Failure))
 	var pinnedBytes int64
 	for _, byteCount := range state.PinnedBytes {
 		pinnedBytes += byteCount
@@ -120,10 +120,10 @@ func (c *Client) checkPages(ctx context.Context, report *CheckReport) error {
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(directoryConcurrency)
-	for id := range statemachine.ShardID(c.router.ShardCount()) {
+	for id := range statemachine.ShardID(c.Router.ShardCount()) {
 		group.Go(func() error {
 			for request := (&pageCheckRequest{Shard: uint32(id + 1)}); ; {
-				reply, err := membership.CallShard(ctx, c.router, id+1, pageCheckMethod, request)
+				reply, err := membership.CallShard(ctx, c.Router, id+1, pageCheckMethod, request)
 				if err != nil {
 					return err
 				}
@@ -142,5 +142,5 @@ func (c *Client) checkPages(ctx context.Context, report *CheckReport) error {
 	return group.Wait()
 }
 
-// needsRecovery reports whether a cluster whose shards all have their majority may be recovered.
-func (s *Status) needsRecovery() bool { return s.unrecoveredCount > 0 || s.State.LostPage != "" }
+// NeedsRecovery reports whether a cluster whose shards all have their majority may be recovered.
+func (s *Status) NeedsRecovery() bool { return s.UnrecoveredCount > 0 || s.State.LostPage != "" }

@@ -106,16 +106,16 @@ func (c *Client) Check(ctx context.Context, options CheckOptions) (*CheckReport,
 
 // InspectPath compares one file with its key. For a directory it compares only its existence.
 func (c *Client) InspectPath(ctx context.Context, path string) (*PathStatus, error) {
-	return callGateway(ctx, c, path, inspectPathMethod, &pathRequest{path})
+	return CallGateway(ctx, c, path, inspectPathMethod, &pathRequest{path})
 }
 
 func (c *checker) inspectKey(ctx context.Context, key string) (*PathStatus, error) {
-	return callGateway(ctx, c.Client, key, inspectKeyMethod, &inspectRequest{key, c.options.CompareContent})
+	return CallGateway(ctx, c.Client, key, inspectKeyMethod, &inspectRequest{key, c.options.CompareContent})
 }
 
 func (c *checker) walkDirectory(ctx context.Context, group *errgroup.Group, prefix string) error {
 	for after := ""; ; {
-		reply, err := callGateway(ctx, c.Client, prefix, compareMethod, &compareRequest{prefix, after, c.options.CompareContent})
+		reply, err := CallGateway(ctx, c.Client, prefix, compareMethod, &compareRequest{prefix, after, c.options.CompareContent})
 		if err != nil {
 			return err
 		}
@@ -193,4 +193,9 @@ func (c *checker) isWaitingForMove(ctx context.Context) bool {
 		}
 	}
 	return false
+}
+
+// InspectKey compares the current version of key with the entry at its path.
+func (c *Client) InspectKey(ctx context.Context, key string) (*PathStatus, error) {
+	return CallGateway(ctx, c, strings.TrimSuffix(key, "/"), inspectKeyMethod, &inspectRequest{Key: key})
 }

@@ -27,11 +27,11 @@ var historyMethod = rpc.NewMethod[historyRequest, History](711, "admin.file_hist
 
 // GetHistory returns the newest limit versions of the file at path, which need not exist now.
 func (c *Client) GetHistory(ctx context.Context, path string, limit int) (*History, error) {
-	key, err := parseKey(path)
+	key, err := ParseKey(path)
 	if err != nil {
 		return nil, err
 	}
-	history, err := callGateway(ctx, c, key, historyMethod, &historyRequest{key, limit})
+	history, err := CallGateway(ctx, c, key, historyMethod, &historyRequest{key, limit})
 	if err == nil && len(history.Versions) == 0 {
 		return nil, status.Errorf(status.NotFound, "no version of a file %q exists", path)
 	}
@@ -48,7 +48,7 @@ func (s *Server) readHistory(ctx context.Context, request *historyRequest, uid u
 		return nil, status.Errorf(status.InvalidArgument, "--limit %d is not between 1 and %d", request.Limit, maxHistoryLength)
 	}
 	var versions []FileVersion
-	_, entry, err := s.findKey(ctx, request.Key)
+	_, entry, err := s.FindKey(ctx, request.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func (s *Server) readHistory(ctx context.Context, request *historyRequest, uid u
 		stored = append(stored, *version)
 		return len(stored) <= request.Limit
 	}); err == nil {
-		err = runConcurrently(ctx, stored, s.fetchMetadata)
+		err = RunConcurrently(ctx, stored, s.FetchMetadata)
 	}
 	isTruncated := len(stored) > request.Limit
 	for index, described := range describeVersions(stored, !isTruncated) {
@@ -72,7 +72,7 @@ func (s *Server) readHistory(ctx context.Context, request *historyRequest, uid u
 	return &History{versions[:min(len(versions), request.Limit)], isTruncated || len(versions) > request.Limit}, err
 }
 
-func (s *Server) fetchMetadata(ctx context.Context, version *bucket.Version) error {
+func (s *Server) FetchMetadata(ctx context.Context, version *bucket.Version) error {
 	if version.IsDeleteMarker {
 		return nil
 	}
@@ -114,8 +114,8 @@ func (h *History) Print(output io.Writer) {
 		if version.IsDelete {
 			size = "deleted"
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\n", formatTime(version.Time), quoteText(version.Side), quoteText(version.Host),
-			formatUser(version.UID), size, quoteText(cmp.Or(version.ID, "not exported yet")))
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\n", FormatTime(version.Time), QuoteText(version.Side), QuoteText(version.Host),
+			formatUser(version.UID), size, QuoteText(cmp.Or(version.ID, "not exported yet")))
 	}
 	if h.IsTruncated {
 		fmt.Fprintln(output, "Older versions exist; raise --limit.")

@@ -15,8 +15,8 @@ func (s *Status) printHostVersions(output io.Writer) {
 	var builds []string
 	namesByBuild := map[string][]string{}
 	for _, host := range s.Hosts {
-		build := fmt.Sprintf("%s (cluster %d)", quoteText(host.SoftwareVersion), host.ClusterVersion)
-		builds, namesByBuild[build] = append(builds, build), append(namesByBuild[build], quoteText(host.Name))
+		build := fmt.Sprintf("%s (cluster %d)", QuoteText(host.SoftwareVersion), host.ClusterVersion)
+		builds, namesByBuild[build] = append(builds, build), append(namesByBuild[build], QuoteText(host.Name))
 	}
 	if len(builds) > 0 {
 		fmt.Fprintln(output, "\nVERSION\tHOSTS")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"path"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -32,14 +33,14 @@ func (s State) IsAgreed() bool {
 }
 
 func (s *Server) serveInspectPath(ctx context.Context, _ *rpc.Conn, request *pathRequest) (*PathStatus, error) {
-	key, err := parseKey(request.Path)
+	key, err := ParseKey(request.Path)
 	if err != nil {
 		return nil, err
 	}
 	if key == "" {
 		return s.inspectDirectory(ctx, "")
 	}
-	if !isAliasPath(request.Path) {
+	if !IsAliasPath(request.Path) {
 		if _, isDirectory, err := s.findDirectory(ctx, key+"/"); err != nil {
 			return nil, err
 		} else if isDirectory {
@@ -47,7 +48,7 @@ func (s *Server) serveInspectPath(ctx context.Context, _ *rpc.Conn, request *pat
 		}
 	}
 	result, err := s.inspectKey(ctx, key, false)
-	if err != nil || result.Inode != 0 || isAliasPath(request.Path) {
+	if err != nil || result.Inode != 0 || IsAliasPath(request.Path) {
 		return result, err
 	}
 	if directory, err := s.inspectDirectory(ctx, key+"/"); err != nil || directory.State != StateAbsent {
@@ -56,8 +57,8 @@ func (s *Server) serveInspectPath(ctx context.Context, _ *rpc.Conn, request *pat
 	return result, nil
 }
 
-// isAliasPath reports whether filePath names only an object, and not the directory with the same key.
-func isAliasPath(filePath string) bool { return keymap.IsAlias(path.Clean(filePath)) }
+// IsAliasPath reports whether filePath names only an object, and not the directory with the same key.
+func IsAliasPath(filePath string) bool { return keymap.IsAlias(path.Clean(filePath)) }
 
 func (s *Server) getRecord(ctx context.Context, key string) (*keytable.RecordReply, error) {
 	return keytable.GetRecord.Call(ctx, s.Node, keytable.GetShard(key, s.Node.ShardCount()), &keytable.KeyQuery{Key: key})
@@ -102,8 +103,8 @@ func (s *Server) findFile(ctx context.Context, directory model.InodeID, componen
 	return nil, nil
 }
 
-// findKey returns the result of findDirectory for the prefix of key, and the entry of key or nil.
-func (s *Server) findKey(ctx context.Context, key string) (directory *namespace.Directory, entry *namespace.Entry, err error) {
+// FindKey returns the result of findDirectory for the prefix of key, and the entry of key or nil.
+func (s *Server) FindKey(ctx context.Context, key string) (directory *namespace.Directory, entry *namespace.Entry, err error) {
 	prefix, component := keymap.SplitKey(key)
 	directory, isExact, err := s.findDirectory(ctx, prefix)
 	if err == nil && isExact {
@@ -115,11 +116,11 @@ func (s *Server) findKey(ctx context.Context, key string) (directory *namespace.
 // inspectKey compares the entry at the path of key with the key's current version. It changes neither.
 func (s *Server) inspectKey(ctx context.Context, key string, compareContent bool) (*PathStatus, error) {
 	prefix, component := keymap.SplitKey(key)
-	directory, entry, err := s.findKey(ctx, key)
+	directory, entry, err := s.FindKey(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	object, err := s.headCurrent(ctx, key)
+	object, err := s.HeadCurrent(ctx, key)
 	if err != nil {
 		return nil, err
 	}
@@ -141,8 +142,8 @@ func (s *Server) inspectKey(ctx context.Context, key string, compareContent bool
 	return result, nil
 }
 
-// headCurrent returns the current version of key, or the zero Object.
-func (s *Server) headCurrent(ctx context.Context, key string) (*bucket.Object, error) {
+// HeadCurrent returns the current version of key, or the zero Object.
+func (s *Server) HeadCurrent(ctx context.Context, key string) (*bucket.Object, error) {
 	object, err := s.Bucket.Head(ctx, key, "")
 	if status.Is(err, status.NotFound) {
 		return &bucket.Object{}, nil
@@ -228,13 +229,13 @@ func (s *Server) listNonEmptyPage(ctx context.Context, request bucket.ListReques
 // compareContent reads extents as a mount would, and object directly from the bucket.
 func (s *Server) compareContent(ctx context.Context, extents model.Extents, object *model.ObjectRef) (State, error) {
 	for start := uint64(0); start < object.Size; start += chunkref.MaxSize {
-		isEqual, err := s.compareRange(ctx, extents, object, start, min(start+chunkref.MaxSize, object.Size))
+		isEqual, err := s.CompareRange(ctx, extents, object, start, min(start+chunkref.MaxSize, object.Size))
 		switch {
 		case status.Is(err, status.Archived): // neither side can read it
 			return StateSynchronized, nil
 		case status.Is(err, status.DataLoss):
 			return StateUnreadable, nil
-		case isKeyRefused(err):
+		case IsKeyRefused(err):
 			return StateRefused, nil
 		case !isEqual:
 			return StateCorrupt, err
@@ -243,7 +244,7 @@ func (s *Server) compareContent(ctx context.Context, extents model.Extents, obje
 	return StateSynchronized, nil
 }
 
-func (s *Server) compareRange(ctx context.Context, extents model.Extents, object *model.ObjectRef, start, end uint64) (bool, error) {
+func (s *Server) CompareRange(ctx context.Context, extents model.Extents, object *model.ObjectRef, start, end uint64) (bool, error) {
 	if err := comparisonBudget.Acquire(ctx, int64(end-start)); err != nil {
 		return false, err
 	}
@@ -254,4 +255,9 @@ func (s *Server) compareRange(ctx context.Context, extents model.Extents, object
 	}
 	actual, err := s.Content.ReadRange(ctx, extents, start, end)
 	return err == nil && bytes.Equal(expected, bytes.Join(actual, nil)), err
+}
+
+// IsKeyRefused reports whether err is an answer of the store that a retry would not change.
+func IsKeyRefused(err error) bool {
+	return slices.Contains([]status.Code{status.PermissionDenied, status.Archived, status.InvalidArgument, status.Unsupported}, status.GetCode(err))
 }

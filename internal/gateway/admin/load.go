@@ -70,7 +70,7 @@ func (s *Server) serveLoad(ctx context.Context, _ *rpc.Conn, _ *wire.Empty) (*no
 	addRate := func(ratesByPath map[string]float64, location model.Location, rate float64) {
 		query := &namespace.DirectoryQuery{Request: protocol.ReadDirectoryRequest{Directory: location.Directory}}
 		if directory, err := namespace.GetDirectory.Call(ctx, s.Node, location.Directory.Home(), query); err == nil { // a removed one has no path
-			ratesByPath[cmp.Or(encodeEntryPath(directory.Prefix+location.Name), "/")] += rate
+			ratesByPath[cmp.Or(EncodeEntryPath(directory.Prefix+location.Name), "/")] += rate
 		}
 	}
 	for _, directory := range rankKeys(rates.Directories, MaxLoadRowCount) {
@@ -89,7 +89,7 @@ func (c *Client) GetLoad(ctx context.Context, rowCount int) *Load {
 	var replies []membership.Reply[nodeLoad]
 	var calls sync.WaitGroup
 	calls.Go(func() {
-		replies = membership.CallNodes(ctx, c.router, c.router.Topology().ListNodes(), nodeTimeout, loadMethod, &wire.Empty{})
+		replies = membership.CallNodes(ctx, c.Router, c.Router.Topology().ListNodes(), nodeTimeout, loadMethod, &wire.Empty{})
 	})
 	load := &Load{Omissions: []string{}}
 	locks, err := c.ListLocks(ctx)
@@ -170,13 +170,13 @@ func (l *Load) Print(output io.Writer) {
 	for index, rows := range [][]Rate{l.Hosts, l.Directories} {
 		fmt.Fprintf(output, "CALLS/S\t%s\n", []string{"HOST", "DIRECTORY"}[index])
 		for _, row := range rows {
-			fmt.Fprintf(output, "%.1f\t%s\n", row.Rate, quoteText(row.Name))
+			fmt.Fprintf(output, "%.1f\t%s\n", row.Rate, QuoteText(row.Name))
 		}
 		fmt.Fprintln(output)
 	}
 	fmt.Fprintln(output, "CALLS/S\tWAITING\tHELD BY\tLOCKED FILE")
 	for _, file := range l.Locks {
-		fmt.Fprintf(output, "%.1f\t%d\t%s\t%s\n", file.Rate, file.WaiterCount, quoteText(file.FormatHolders()), quoteText(file.Path))
+		fmt.Fprintf(output, "%.1f\t%d\t%s\t%s\n", file.Rate, file.WaiterCount, QuoteText(file.FormatHolders()), QuoteText(file.Path))
 	}
 	if len(l.Omissions) > 0 {
 		fmt.Fprintf(output, "\nThis omits %s.\n", strings.Join(l.Omissions, ", and "))

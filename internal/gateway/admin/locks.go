@@ -53,17 +53,17 @@ func collectFromShards[Item any](ctx context.Context, caller statemachine.Caller
 	return append([]Item{}, slices.Concat(lists...)...), err
 }
 
-// encodeEntryPath converts the namespace's form of a path, a key prefix and a name, to a mount's.
-func encodeEntryPath(path string) string {
+// EncodeEntryPath converts the namespace's form of a path, a key prefix and a name, to a mount's.
+func EncodeEntryPath(path string) string {
 	prefix, name := keymap.SplitKey(path)
 	return strings.Join(append(keymap.EncodePrefix(prefix), name), "/")
 }
 
 // ListLocks returns every lock by path, with the contended files first and the holders before the waiters.
 func (c *Client) ListLocks(ctx context.Context) ([]Lock, error) {
-	paths := &pathUpdater{caller: c.caller}
-	locks, err := collectFromShards(ctx, c.caller, func(ctx context.Context, shardID statemachine.ShardID) (locks []Lock, err error) {
-		list, err := namespace.ListLocks.Call(ctx, c.caller, shardID, &wire.Empty{})
+	paths := &pathUpdater{caller: c.Caller}
+	locks, err := collectFromShards(ctx, c.Caller, func(ctx context.Context, shardID statemachine.ShardID) (locks []Lock, err error) {
+		list, err := namespace.ListLocks.Call(ctx, c.Caller, shardID, &wire.Empty{})
 		if err != nil {
 			return nil, err
 		}
@@ -94,7 +94,7 @@ func countWaiters(locks []Lock) map[string]int {
 }
 
 func describeLock(info namespace.LockInfo) Lock {
-	lock := Lock{Path: encodeEntryPath(info.Path), Host: info.Host, PID: info.Lock.PID, Mode: "shared", IsWaiting: info.Waiting, Epoch: info.Lock.Epoch}
+	lock := Lock{Path: EncodeEntryPath(info.Path), Host: info.Host, PID: info.Lock.PID, Mode: "shared", IsWaiting: info.Waiting, Epoch: info.Lock.Epoch}
 	if info.Lock.Mode == model.LockExclusive {
 		lock.Mode = "exclusive"
 	}
@@ -130,7 +130,7 @@ func (c *Client) BreakLocks(ctx context.Context, path, host string) (*BrokenLock
 		}
 		// The request names the epoch, so that a retry cannot fence the lock's next holder.
 		breaks.Go(func() error {
-			_, err := callGateway(ctx, c, path, breakMethod, &breakRequest{path, lock.Host, lock.Epoch})
+			_, err := CallGateway(ctx, c, path, breakMethod, &breakRequest{path, lock.Host, lock.Epoch})
 			return err
 		})
 		isFenced[lock.Epoch] = true

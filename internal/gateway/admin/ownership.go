@@ -41,7 +41,7 @@ func (s *Server) serveOwnership(
 
 // ListOwners returns the cluster that serves each prefix of the bucket.
 func (c *Client) ListOwners(ctx context.Context) ([]Owner, error) {
-	reply, err := callGateway(ctx, c, "", ownershipMethod, &ownershipRequest{})
+	reply, err := CallGateway(ctx, c, "", ownershipMethod, &ownershipRequest{})
 	if err != nil {
 		return nil, err
 	}
@@ -51,13 +51,7 @@ func (c *Client) ListOwners(ctx context.Context) ([]Owner, error) {
 // TransferOwnership makes this cluster the owner of its prefix, and returns once every gateway that answers serves.
 // reportWait receives the length of the wait for the former owners, unless there is none.
 func (c *Client) TransferOwnership(ctx context.Context, skipsWait bool, reportWait func(time.Duration)) error {
-	if c.router.Topology().Site != 0 { // The certificates that an earlier site has revoked are valid here.
-		err := (&recovery{Client: c}).repeatRevocations(ctx)
-		if err != nil {
-			return fmt.Errorf("repeat the revocations of the earlier site: %w", err)
-		}
-	}
-	reply, err := callGateway(ctx, c, "", ownershipMethod, &ownershipRequest{IsTransfer: true, SkipsWait: skipsWait})
+	reply, err := CallGateway(ctx, c, "", ownershipMethod, &ownershipRequest{IsTransfer: true, SkipsWait: skipsWait})
 	if err != nil {
 		return err
 	}
@@ -68,8 +62,8 @@ func (c *Client) TransferOwnership(ctx context.Context, skipsWait bool, reportWa
 	}
 	for {
 		var states []bucket.OwnershipState
-		nodes := c.router.Topology().ListNodes()
-		for _, reply := range membership.CallNodes(ctx, c.router, nodes, nodeTimeout, nodeStatusMethod, &wire.Empty{}) {
+		nodes := c.Router.Topology().ListNodes()
+		for _, reply := range membership.CallNodes(ctx, c.Router, nodes, nodeTimeout, nodeStatusMethod, &wire.Empty{}) {
 			if reply.Err == nil && reply.Response.Sync.IsBucketReachable {
 				states = append(states, bucket.OwnershipState(reply.Response.OwnershipState))
 			}
@@ -109,13 +103,13 @@ func assessOwnership(replies []membership.Reply[nodeStatus]) (serving Answer, ac
 func PrintOwners(output io.Writer, owners []Owner) {
 	fmt.Fprintln(output, "PREFIX\tCLUSTER\tGATEWAY\tSTATE")
 	for _, owner := range owners {
-		cluster, state := quoteText(owner.Cluster), "serving"
+		cluster, state := QuoteText(owner.Cluster), "serving"
 		if owner.IsThisCluster {
 			cluster += " (this one)"
 		}
 		if owner.WaitSeconds > 0 {
 			state = "waiting for the former owner"
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", quoteText("/"+owner.Prefix), cluster, quoteText(owner.Gateway), state)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", QuoteText("/"+owner.Prefix), cluster, QuoteText(owner.Gateway), state)
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
-	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
+	"duplexfs.dev/duplexfs/internal/gateway/restore"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
@@ -149,9 +149,9 @@ func TestSecondRestoreAfterAChmodOfTheDirectoryChangesNothing(t *testing.T) {
 	first := f.putObject("inbox/scan", "first")
 	f.putObject("inbox/scan", "second")
 	arguments := []string{"restore", "inbox/scan", "--version", string(first.Version)}
-	require.Len(t, getReport[admin.RestoreReport](f, arguments...).Keys, 1)
+	require.Len(t, getReport[restore.Report](f, arguments...).Keys, 1)
 	f.runScript(0, "stat inbox/scan; chmod 755 inbox")
 	f.requireCommand("drain")
-	require.Empty(t, getReport[admin.RestoreReport](f, arguments...).Keys)
+	require.Empty(t, getReport[restore.Report](f, arguments...).Keys)
 	f.requirePermissions(map[string]string{"inbox/scan": "0 600"})
 }

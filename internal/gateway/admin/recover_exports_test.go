@@ -15,6 +15,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
@@ -68,7 +69,7 @@ func TestRecoveryGivesEachNameItsLastSaveAndPermissions(t *testing.T) {
 	f.loseMajority()
 	f.setStoreFaults(control.Faults{})
 
-	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	report := getReport[recovery.Report](f, "recover", "--lost", "2,3")
 	require.Equal(t, "1001:1001:700", f.runScript(0, "stat -c %u:%g:%a t/*/public | sort -u"))
 	expected := map[string]string{}
 	for index := range 4 {
@@ -110,7 +111,7 @@ func TestRecoveryMovesSubdirectoriesThatTheWalkHasNotReached(t *testing.T) {
 	f.loseMajority()
 	f.setStoreFaults(control.Faults{})
 
-	require.Empty(t, getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3").Exceptions)
+	require.Empty(t, getReport[recovery.Report](f, "recover", "--lost", "2,3").Exceptions)
 	require.Equal(t, "old\nnew", f.runScript(0, "cat t/{previous,current}/reports/doc"))
 	_, err := unix.Getxattr(filepath.Join(f.Hosts[0].MountPath, "t/previous/reports/doc"), "user.case", nil)
 	require.NoError(t, err)
@@ -131,8 +132,8 @@ func TestRecoveryReportsRefusedKeysAndKeepsTheirBytes(t *testing.T) {
 	f.denyExports("")
 	f.requireCommandError("run duplexfs recover again", "recover", "--lost", "2,3")
 	f.denyExports("t/denied/")
-	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
-	exceptions := map[string]admin.RecoveredSave{}
+	report := getReport[recovery.Report](f, "recover", "--lost", "2,3")
+	exceptions := map[string]recovery.RecoveredSave{}
 	for _, save := range report.Exceptions {
 		require.NotEmpty(t, save.RefusalCause)
 		require.Empty(t, save.LossCause)
@@ -182,7 +183,7 @@ func TestInterruptedRecoveryKeepsItsReportAndAllExtendedAttributes(t *testing.T)
 	f.interruptRecovery("clearing shards")
 	f.interruptRecovery("restoring extended attributes")
 	f.setStoreFaults(control.Faults{})
-	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	report := getReport[recovery.Report](f, "recover", "--lost", "2,3")
 	require.Len(t, report.Shards, 12)
 	require.Len(t, report.Exceptions, 1)
 	require.Equal(t, map[string]string{"d/raced": "object", report.Exceptions[0].ConflictKey: "file"}, f.readObjects("d/"))
@@ -210,7 +211,7 @@ func TestRecoveryKeepsHardLinksAndTheBytesAppendedToAnUnreadableObject(t *testin
 	rule := control.Rule{Action: control.Deny, Operations: []string{"GetObject", "HeadObject"}, KeyPrefix: "t/unreadable", AccessKeys: []string{f.Gateways[0].AccessKey}}
 	f.setStoreFaults(control.Faults{Rules: []control.Rule{rule}})
 
-	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	report := getReport[recovery.Report](f, "recover", "--lost", "2,3")
 	require.Len(t, report.Exceptions, 1)
 	t.Logf("%+v", report.Exceptions[0])
 	objects, conflictKey := f.readObjects(""), report.Exceptions[0].ConflictKey

@@ -16,6 +16,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
@@ -26,10 +27,10 @@ import (
 var threeGateways = devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1}
 
 // recoverWithoutFaults loses the majority, ends the faults of the store, and recovers.
-func (f *fixture) recoverWithoutFaults() admin.RecoveryReport {
+func (f *fixture) recoverWithoutFaults() recovery.Report {
 	f.loseMajority()
 	f.setStoreFaults(control.Faults{})
-	return getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	return getReport[recovery.Report](f, "recover", "--lost", "2,3")
 }
 
 func (f *fixture) listBodies(prefix string) []string {
@@ -185,7 +186,7 @@ func TestServerErrorsOfOneKeyDoNotBlockARecovery(t *testing.T) {
 	f.setStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Fail, Operations: []string{"PutObject"}, KeySuffix: "damaged"}}})
 	f.runScript(0, "echo save >damaged")
 	f.loseMajority()
-	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	report := getReport[recovery.Report](f, "recover", "--lost", "2,3")
 	require.Len(t, report.Exceptions, 1)
 	require.Equal(t, map[string]string{report.Exceptions[0].ConflictKey: "save"}, f.readObjects(""))
 }

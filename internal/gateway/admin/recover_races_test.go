@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
@@ -38,7 +39,7 @@ func TestRecoveryKeepsTheLosersOfPendingRaces(t *testing.T) {
 	f.putObject("a/put", "object:a/put\n")
 	completeEarly()
 
-	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	report := getReport[recovery.Report](f, "recover", "--lost", "2,3")
 	require.Empty(t, report.Exceptions)
 	completeLate()
 	waitForReport(f, func(conflicts []admin.Conflict) bool { return len(conflicts) >= 2 }, "conflicts", "list")
@@ -63,7 +64,7 @@ func TestRecoveryDoesNotRepeatAnExportThatWasDeletedSince(t *testing.T) {
 	f.Gateways[2].Kill()
 	require.NoError(t, f.Gateways[0].Restart(t.Context()))
 
-	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	report := getReport[recovery.Report](f, "recover", "--lost", "2,3")
 	require.Len(t, report.Exceptions, 2)
 	require.ElementsMatch(t, []string{"done", report.Exceptions[0].ConflictKey, report.Exceptions[1].ConflictKey}, slices.Collect(maps.Keys(f.readObjects(""))))
 }
@@ -76,7 +77,7 @@ func TestRecoveryCopyInAnAncestorCannotReplaceAnUnrelatedFile(t *testing.T) {
 	f.denyExports("tree/case/")
 	f.runScript(0, "echo refused >tree/case/index")
 	f.loseMajority()
-	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	report := getReport[recovery.Report](f, "recover", "--lost", "2,3")
 	require.Len(t, report.Exceptions, 1)
 	_, err := f.runCommand("conflicts", "resolve", report.Exceptions[0].ConflictKey, "--keep", "copy")
 	require.ErrorContains(t, err, "is from another directory")

@@ -21,7 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
@@ -132,7 +132,7 @@ func TestRandomChangesOfACurrentSurvivorAreRecoveredExactly(t *testing.T) {
 	f.loseMajority()
 	f.setStoreFaults(control.Faults{})
 
-	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	report := getReport[recovery.Report](f, "recover", "--lost", "2,3")
 	expected := map[string]string{}
 	for _, worker := range workers {
 		maps.Copy(expected, worker.bodies)
@@ -214,7 +214,7 @@ func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) 
 			atSuspension := f.readLatestRevisions()
 			f.setStoreFaults(control.Faults{})
 
-			report := getReport[admin.RecoveryReport](f, "recover", "--lost", testCase.lost)
+			report := getReport[recovery.Report](f, "recover", "--lost", testCase.lost)
 			t.Logf("documents in the bucket: %d, exported: %d, exceptions: %d, undeleted: %d", len(atSuspension), report.ExportedCount, len(report.Exceptions), len(report.UndeletedKeys))
 			after := f.readLatestRevisions()
 			assert.NoError(t, findLostRevisions(atSuspension, after))

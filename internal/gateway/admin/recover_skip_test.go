@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 )
 
@@ -16,7 +16,7 @@ func TestRecoverySkipsAThrottledKeyAndKeepsItsSave(t *testing.T) {
 	f.setStoreFaults(control.Faults{Rules: []control.Rule{rule}})
 	f.runScript(0, "echo save >throttled")
 	f.loseMajority()
-	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3", "--skip", "throttled")
+	report := getReport[recovery.Report](f, "recover", "--lost", "2,3", "--skip", "throttled")
 	require.Len(t, report.Exceptions, 1)
 	require.Contains(t, report.Exceptions[0].RefusalCause, "--skip")
 	require.Equal(t, "save", f.runScript(0, `cat "$1"`, report.Exceptions[0].ConflictKey))

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
@@ -64,9 +65,9 @@ func TestRecoveryKeepsUnexportedChangesOfSurvivingReplica(t *testing.T) {
 
 	f.requireCommandError("gateway 3 does not answer", "recover", "--lost", "2")
 	f.requireCommandError("gateway 1 answers", "recover", "--lost", "1,2,3")
-	require.Len(t, getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3", "--dry-run").Shards, 12)
+	require.Len(t, getReport[recovery.Report](f, "recover", "--lost", "2,3", "--dry-run").Shards, 12)
 	f.waitForStatusText("shards without a leader: 13")
-	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "2,3")
+	report := getReport[recovery.Report](f, "recover", "--lost", "2,3")
 	require.Len(t, report.Exceptions, 1)
 	conflictCopy := report.Exceptions[0].ConflictKey
 
@@ -115,7 +116,7 @@ func TestRecoveryFromOutdatedReplicaNamesMissingSaves(t *testing.T) {
 
 	f.requireCommandError("run duplexfs recover again", "recover", "--timeout", "8s")
 	var doubtfulPaths []string
-	for _, change := range getReport[admin.RecoveryReport](f, "recover", "--audit-logs", auditLog).DoubtfulChanges {
+	for _, change := range getReport[recovery.Report](f, "recover", "--audit-logs", auditLog).DoubtfulChanges {
 		doubtfulPaths = append(doubtfulPaths, change.Path)
 	}
 	require.Contains(t, doubtfulPaths, "denied/late")
@@ -155,7 +156,7 @@ func TestRecoveryUnderLoadKeepsOrNamesEveryAcknowledgedSave(t *testing.T) {
 		gateway.Kill()
 	}
 	stopWriters()
-	report := getReport[admin.RecoveryReport](f, "recover", "--lost", "3,4,5", "--audit-logs", auditLog)
+	report := getReport[recovery.Report](f, "recover", "--lost", "3,4,5", "--audit-logs", auditLog)
 	writers.Wait()
 
 	missingCount := 0
@@ -165,7 +166,7 @@ func TestRecoveryUnderLoadKeepsOrNamesEveryAcknowledgedSave(t *testing.T) {
 			continue
 		}
 		missingCount++
-		require.True(t, slices.ContainsFunc(report.DoubtfulChanges, func(change admin.AuditedChange) bool { return change.NewPath == path }), "%s is missing and not reported", path)
+		require.True(t, slices.ContainsFunc(report.DoubtfulChanges, func(change recovery.AuditedChange) bool { return change.NewPath == path }), "%s is missing and not reported", path)
 	}
 	t.Logf("saves: %d, exported by the recovery: %d, missing: %d", saveCount.Load(), report.ExportedCount, missingCount)
 	f.runScript(0, "mkdir moved; mv w* moved/")

@@ -54,7 +54,7 @@ func (c *Client) ListAllCopies(
 
 // listRetainedCopies stops after the page that reaches minCount.
 func (c *Client) listRetainedCopies(ctx context.Context, root string, minCount int) (copies []Conflict, err error) {
-	key, err := parseKey(root)
+	key, err := ParseKey(root)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (c *Client) listRetainedCopies(ctx context.Context, root string, minCount i
 	for _, source := range sources {
 		request := &retainedListRequest{Source: source}
 		for hasMore := true; hasMore && len(copies) < minCount; {
-			page, err := callGateway(ctx, c, key, listRetainedMethod, request)
+			page, err := CallGateway(ctx, c, key, listRetainedMethod, request)
 			if err != nil {
 				return nil, err
 			}
@@ -82,7 +82,7 @@ func describeRetainedCopy(retained *versions.RetainedCopy) Conflict {
 	prefix, component := keymap.SplitKey(retained.SourceKey)
 	return Conflict{
 		Kind: KindRetained, Path: retained.Key,
-		OriginalPath: encodeEntryPath(prefix + keymap.EncodeFileName(component)),
+		OriginalPath: EncodeEntryPath(prefix + keymap.EncodeFileName(component)),
 		Host:         retained.Host, Cause: retained.Cause, Time: retained.Time.UTC(), Size: retained.Size,
 	}
 }
@@ -100,7 +100,7 @@ func (c *Conflict) getHistoryPath() string {
 }
 
 func (c *Client) getRetainedCopy(ctx context.Context, key string) (*ConflictDetails, error) {
-	retained, err := callGateway(ctx, c, key, retainedCopyMethod, &retainedCopyRequest{Key: key})
+	retained, err := CallGateway(ctx, c, key, retainedCopyMethod, &retainedCopyRequest{Key: key})
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (c *Client) getRetainedCopy(ctx context.Context, key string) (*ConflictDeta
 
 func (c *Client) resolveRetainedCopy(ctx context.Context, key string, keep Side) (*Resolution, error) {
 	request := &retainedCopyRequest{Key: key, Deletes: keep == KeepCurrent}
-	retained, err := callGateway(ctx, c, key, retainedCopyMethod, request)
+	retained, err := CallGateway(ctx, c, key, retainedCopyMethod, request)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +134,7 @@ func (s *Server) serveRetainedList(
 func (s *Server) serveRetainedCopy(
 	ctx context.Context, conn *rpc.Conn, request *retainedCopyRequest,
 ) (*versions.RetainedCopy, error) {
-	if request.Deletes && conn.Identity().Role&allowedRoles == 0 {
+	if request.Deletes && conn.Identity().Role&AllowedRoles == 0 {
 		return nil, status.Errorf(status.PermissionDenied,
 			"a certificate with role %s may not delete a retained copy", conn.Identity().Role)
 	}

@@ -1,6 +1,7 @@
 // Package admin owns what operators ask of a running cluster: status, conflicts, locks, the
-// comparison of both sides, and draining. Client is used by the commands and the web page; Server does
-// the parts that need the bucket or an audit record, so that tools hold no bucket credentials.
+// comparison of both sides, history, and draining. Client is used by the commands and the web page; Server does
+// the parts that need the bucket or an audit record, so that tools hold no bucket credentials. The packages recovery
+// and restore build on both.
 package admin
 
 import (
@@ -33,9 +34,10 @@ import (
 )
 
 const (
-	allowedRoles = pki.RoleAdmin | pki.RoleNode
+	// AllowedRoles may call every method.
+	AllowedRoles = pki.RoleAdmin | pki.RoleNode
 	// readerRoles may call the methods that change nothing and return no content.
-	readerRoles     = allowedRoles | pki.RoleViewer
+	readerRoles     = AllowedRoles | pki.RoleViewer
 	itemConcurrency = 32
 )
 
@@ -69,32 +71,29 @@ func (s *Server) Register() {
 	mux := s.Node.Mux()
 	rpc.Handle(mux, nodeStatusMethod, readerRoles, s.serveNodeStatus)
 	rpc.Handle(mux, inspectPathMethod, readerRoles, s.serveInspectPath)
-	rpc.Handle(mux, inspectKeyMethod, allowedRoles, s.serveInspectKey)
-	rpc.Handle(mux, compareMethod, allowedRoles, s.serveCompare)
-	rpc.Handle(mux, resolveMethod, allowedRoles, s.serveResolve)
-	rpc.Handle(mux, importMethod, allowedRoles, s.serveImport)
-	rpc.Handle(mux, syncMethod, allowedRoles|pki.RoleHost, s.serveSync)
-	rpc.Handle(mux, breakMethod, allowedRoles, s.serveBreak)
+	rpc.Handle(mux, inspectKeyMethod, AllowedRoles, s.serveInspectKey)
+	rpc.Handle(mux, compareMethod, AllowedRoles, s.serveCompare)
+	rpc.Handle(mux, resolveMethod, AllowedRoles, s.serveResolve)
+	rpc.Handle(mux, importMethod, AllowedRoles, s.serveImport)
+	rpc.Handle(mux, syncMethod, AllowedRoles|pki.RoleHost, s.serveSync)
+	rpc.Handle(mux, breakMethod, AllowedRoles, s.serveBreak)
 	rpc.Handle(mux, directoryPathMethod, readerRoles|pki.RoleHost, s.serveDirectoryPath)
 	rpc.Handle(mux, historyMethod, readerRoles, s.serveHistory)
-	rpc.Handle(mux, restoreMethod, allowedRoles, s.serveRestore)
-	rpc.Handle(mux, storePermissionsMethod, allowedRoles, s.serveStorePermissions)
+	rpc.Handle(mux, storePermissionsMethod, AllowedRoles, s.serveStorePermissions)
 	rpc.Handle(mux, loadMethod, readerRoles, s.serveLoad)
-	rpc.Handle(mux, stuckWorkMethod, allowedRoles, s.serveStuckWork)
-	rpc.Handle(mux, ownershipMethod, allowedRoles, s.serveOwnership)
-	rpc.Handle(mux, uploadWaitMethod, allowedRoles, s.serveUploadWait)
-	rpc.Handle(mux, recoveryMethod, allowedRoles, s.serveRecovery)
+	rpc.Handle(mux, stuckWorkMethod, AllowedRoles, s.serveStuckWork)
+	rpc.Handle(mux, ownershipMethod, AllowedRoles, s.serveOwnership)
+	rpc.Handle(mux, uploadWaitMethod, AllowedRoles, s.serveUploadWait)
 	s.Node.AllowViewers(namespace.ListLocks.ID, namespace.ListConflicts.ID, namespace.GetDirectory.ID)
 	s.registerUserReports()
 	s.registerRetainedCopies()
 	s.registerPageCheck()
-	namespace.RegisterRecovery(s.Node.Config().Registry)
 }
 
 // Client reaches a cluster with an admin or node certificate.
 type Client struct {
-	router *membership.Router
-	caller shard.Client
+	Router *membership.Router
+	Caller shard.Client
 }
 
 // NewClient returns a Client that uses the connected router.
@@ -106,19 +105,19 @@ func NewClient(router *membership.Router) *Client {
 	return &Client{router, shard.Client{Router: router, Registry: registry}}
 }
 
-// callGateway calls a method that any gateway serves, on the one that is likeliest to hold path.
-func callGateway[Request, Response any](ctx context.Context, c *Client, path string, method rpc.Method[Request, Response], request *Request) (*Response, error) {
+// CallGateway calls a method that any gateway serves, on the one that is likeliest to hold path.
+func CallGateway[Request, Response any](ctx context.Context, c *Client, path string, method rpc.Method[Request, Response], request *Request) (*Response, error) {
 	prefix, _ := keymap.SplitKey(path)
-	return membership.CallShard(ctx, c.router, model.GetPrefixShard(prefix, c.router.ShardCount()), method, request)
+	return membership.CallShard(ctx, c.Router, model.GetPrefixShard(prefix, c.Router.ShardCount()), method, request)
 }
 
-// runConcurrently calls run for each of items, and returns the first error.
-func runConcurrently[Item any](ctx context.Context, items []Item, run func(context.Context, *Item) error) error {
-	return runWithLimit(ctx, items, itemConcurrency, run)
+// RunConcurrently calls run for each of items, and returns the first error.
+func RunConcurrently[Item any](ctx context.Context, items []Item, run func(context.Context, *Item) error) error {
+	return RunWithLimit(ctx, items, itemConcurrency, run)
 }
 
-// runWithLimit is runConcurrently for up to limit items at a time.
-func runWithLimit[Item any](
+// RunWithLimit is RunConcurrently for up to limit items at a time.
+func RunWithLimit[Item any](
 	ctx context.Context, items []Item, limit int, run func(context.Context, *Item) error,
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -144,8 +143,8 @@ func parsePath(path string) ([]string, error) {
 	return names, nil
 }
 
-// parseKey returns the key of the file at path, or "" for the root.
-func parseKey(path string) (string, error) {
+// ParseKey returns the key of the file at path, or "" for the root.
+func ParseKey(path string) (string, error) {
 	names, err := parsePath(path)
 	return strings.TrimSuffix(keymap.DecodePrefix(names), "/"), err
 }

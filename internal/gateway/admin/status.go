@@ -55,7 +55,7 @@ type Status struct {
 	State          StateStatus               `json:"state"`
 
 	hasTransitions                   bool
-	suspendedCount, unrecoveredCount int
+	suspendedCount, UnrecoveredCount int
 	// hasUnmeasuredFeed is set while a gateway waits for its first canary, or cannot write any.
 	hasUnmeasuredFeed bool
 	hasFailingCanary  bool
@@ -141,8 +141,8 @@ func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty
 func (c *Client) GetStatus(ctx context.Context) *Status {
 	result := &Status{Moves: []Move{}, StuckKeys: []StuckKey{}, UnpublishedFiles: []UnpublishedFile{}}
 	var overview sync.WaitGroup
-	overview.Go(func() { result.Overview = shard.FetchOverview(ctx, c.router) })
-	replies := membership.CallNodes(ctx, c.router, c.router.Topology().ListNodes(), nodeTimeout, nodeStatusMethod, &wire.Empty{})
+	overview.Go(func() { result.Overview = shard.FetchOverview(ctx, c.Router) })
+	replies := membership.CallNodes(ctx, c.Router, c.Router.Topology().ListNodes(), nodeTimeout, nodeStatusMethod, &wire.Empty{})
 	overview.Wait()
 
 	for _, node := range result.Nodes {
@@ -159,15 +159,15 @@ func (c *Client) GetStatus(ctx context.Context) *Status {
 			}
 		}
 	}
-	result.AddProblem(result.unrecoveredCount > 0, "shards that duplexfs recover has not finished: %d", result.unrecoveredCount)
-	unreportedCount := c.router.ShardCount() - len(isReported)
+	result.AddProblem(result.UnrecoveredCount > 0, "shards that duplexfs recover has not finished: %d", result.UnrecoveredCount)
+	unreportedCount := c.Router.ShardCount() - len(isReported)
 	result.IsBacklogKnown = unreportedCount == 0
 	result.AddProblem(!result.IsBacklogKnown, "shards whose backlog is unknown: %d", unreportedCount)
 	result.AddProblem(result.isFeedLate(), "the change feed is stalled or %.0f s behind", result.FeedLagSeconds)
 	result.AddProblem(result.exportOverdue > maxHealthyLag, "exports are %.0f s behind", result.exportOverdue.Seconds())
 	result.AddProblem(result.StuckCount > 0, "stuck keys: %d", result.StuckCount)
 	result.AddProblem(result.State.LostPage != "", "%s", result.State.LostPage)
-	result.assessCluster(c.router.Topology(), replies)
+	result.assessCluster(c.Router.Topology(), replies)
 	return result
 }
 
@@ -177,7 +177,7 @@ func (s *Status) addReport(report *nodeStatus) {
 	s.RetainedCopies.AddTotals(&report.RetainedCopies)
 	s.State.addShards(&report.State)
 	s.suspendedCount += report.SuspendedCount
-	s.unrecoveredCount += report.UnrecoveredCount
+	s.UnrecoveredCount += report.UnrecoveredCount
 	s.HasFeed = s.HasFeed || report.Sync.HasFeed
 	s.hasUnmeasuredFeed = s.hasUnmeasuredFeed || report.Sync.HasFeed && !report.Sync.IsFeedLagKnown
 	s.hasTransitions = s.hasTransitions || report.HasTransitions

@@ -25,7 +25,7 @@ var (
 func (c *Client) ImportPrefix(ctx context.Context, path string, reportProgress func(keyCount uint64)) error {
 	var earlierCount, currentCount uint64
 	for {
-		progress, err := callGateway(ctx, c, path, importMethod, &pathRequest{path})
+		progress, err := CallGateway(ctx, c, path, importMethod, &pathRequest{path})
 		if err != nil {
 			return err
 		}
@@ -41,16 +41,16 @@ func (c *Client) ImportPrefix(ctx context.Context, path string, reportProgress f
 
 // AwaitAgreement returns once both sides have every change at or below path that preceded the call.
 func (c *Client) AwaitAgreement(ctx context.Context, path string) error {
-	causeByStuckKey, err := c.syncPath(ctx, path, nil)
+	causeByStuckKey, err := c.SyncPath(ctx, path, nil)
 	if len(causeByStuckKey) > 0 {
 		return fmt.Errorf("%s (stuck keys: %d)", slices.Min(slices.Collect(maps.Values(causeByStuckKey))), len(causeByStuckKey))
 	}
 	return err
 }
 
-// syncPath is AwaitAgreement for the keys that are not in the result, which includes skipped.
-func (c *Client) syncPath(ctx context.Context, path string, skipped map[string]string) (causeByStuckKey map[string]string, err error) {
-	reply, err := callGateway(ctx, c, path, syncMethod, &syncRequest{path, skipped})
+// SyncPath is AwaitAgreement for the keys that are not in the result, which includes skipped.
+func (c *Client) SyncPath(ctx context.Context, path string, skipped map[string]string) (causeByStuckKey map[string]string, err error) {
+	reply, err := CallGateway(ctx, c, path, syncMethod, &syncRequest{path, skipped})
 	if err != nil {
 		return nil, err
 	}

@@ -15,8 +15,8 @@ import (
 
 // The functions of this file print tab-separated columns, which the caller aligns.
 
-// quoteText quotes text if it has a character that could act on a terminal or break a column.
-func quoteText[Text ~string](text Text) string {
+// QuoteText quotes text if it has a character that could act on a terminal or break a column.
+func QuoteText[Text ~string](text Text) string {
 	if strings.ContainsFunc(string(text), func(character rune) bool { return !unicode.IsPrint(character) }) {
 		return strconv.Quote(string(text))
 	}
@@ -28,10 +28,10 @@ func formatUser(uid string) string {
 	if account, err := user.LookupId(uid); err == nil {
 		uid += " (" + account.Username + ")"
 	}
-	return quoteText(uid)
+	return QuoteText(uid)
 }
 
-func formatTime(moment time.Time) string {
+func FormatTime(moment time.Time) string {
 	if moment.IsZero() {
 		return "unknown"
 	}
@@ -78,13 +78,13 @@ func (s *Status) Print(output io.Writer) {
 		fmt.Fprintln(output, "\nMOVING TO\tQUEUED UP TO")
 	}
 	for _, move := range s.Moves {
-		fmt.Fprintf(output, "%s\t%s\n", quoteText(move.Prefix), quoteText(move.Cursor))
+		fmt.Fprintf(output, "%s\t%s\n", QuoteText(move.Prefix), QuoteText(move.Cursor))
 	}
 	if len(s.StuckKeys) > 0 {
 		fmt.Fprintln(output, "\nSTUCK KEY\tFOR\tCAUSE")
 	}
 	for _, stuck := range s.StuckKeys {
-		fmt.Fprintf(output, "%s\t%.0f s\t%s\n", quoteText(stuck.Key), stuck.Seconds, quoteText(stuck.Cause))
+		fmt.Fprintf(output, "%s\t%.0f s\t%s\n", QuoteText(stuck.Key), stuck.Seconds, QuoteText(stuck.Cause))
 	}
 	if hiddenCount := int(s.StuckCount) - len(s.StuckKeys); hiddenCount > 0 {
 		fmt.Fprintf(output, "and %d more\n", hiddenCount)
@@ -93,19 +93,19 @@ func (s *Status) Print(output io.Writer) {
 
 // Print writes p as text.
 func (p *PathStatus) Print(output io.Writer) {
-	fmt.Fprintf(output, "Key:\t%s\nState:\t%s\n", quoteText(p.Key), p.State)
+	fmt.Fprintf(output, "Key:\t%s\nState:\t%s\n", QuoteText(p.Key), p.State)
 	if !p.IsDirectory && p.State != StateAbsent {
-		fmt.Fprintf(output, "Size:\t%d\nFile version:\t%s\nBucket version:\t%s\n", p.Size, quoteText(p.FileVersion), quoteText(p.BucketVersion))
+		fmt.Fprintf(output, "Size:\t%d\nFile version:\t%s\nBucket version:\t%s\n", p.Size, QuoteText(p.FileVersion), QuoteText(p.BucketVersion))
 	}
 }
 
 // Print writes d as text.
 func (d *ConflictDetails) Print(output io.Writer) {
 	fmt.Fprintf(output, "Cause:\t%s\nHost:\t%s\nTime:\t%s\n",
-		quoteText(d.Cause), quoteText(d.Host), d.Time.Format(time.RFC3339))
+		QuoteText(d.Cause), QuoteText(d.Host), d.Time.Format(time.RFC3339))
 	if d.Kind == KindRetained {
-		fmt.Fprintf(output, "\nRetained copy\nKey:\t%s\nSize:\t%d\n", quoteText(d.Path), d.Size)
-		fmt.Fprintf(output, "On a mount:\t%s\n", quoteText(d.HistoryPath))
+		fmt.Fprintf(output, "\nRetained copy\nKey:\t%s\nSize:\t%d\n", QuoteText(d.Path), d.Size)
+		fmt.Fprintf(output, "On a mount:\t%s\n", QuoteText(d.HistoryPath))
 	} else {
 		fmt.Fprintln(output, "\nConflict copy")
 		d.Copy.Print(output)
@@ -119,14 +119,14 @@ func (r *Resolution) Print(output io.Writer) {
 	if r.Path == "" {
 		fmt.Fprintln(output, "Deleted the conflict copy.")
 	} else {
-		fmt.Fprintf(output, "Renamed the conflict copy to %s.\n", quoteText(r.Path))
+		fmt.Fprintf(output, "Renamed the conflict copy to %s.\n", QuoteText(r.Path))
 	}
 }
 
 // Print writes b as text.
 func (b *BrokenLocks) Print(output io.Writer) {
 	for _, host := range b.FencedHosts {
-		fmt.Fprintf(output, "Fenced host %s.\n", quoteText(host))
+		fmt.Fprintf(output, "Fenced host %s.\n", QuoteText(host))
 	}
 }
 
@@ -145,7 +145,7 @@ func (r *CheckReport) Print(output io.Writer) {
 		fmt.Fprintln(output, "KEY\tSTATE\tFILE VERSION\tBUCKET VERSION")
 	}
 	for _, difference := range r.Differences {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", quoteText(difference.Key), difference.State, quoteText(difference.FileVersion), quoteText(difference.BucketVersion))
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", QuoteText(difference.Key), difference.State, QuoteText(difference.FileVersion), QuoteText(difference.BucketVersion))
 	}
 	fmt.Fprintf(output, "Files: %d. Directories: %d (not fully imported: %d). Changes in flight: %d. Differences: %d.\n",
 		r.FileCount, r.DirectoryCount, r.UnlistedCount, r.InFlightCount, r.DifferenceCount)
@@ -156,8 +156,8 @@ func PrintConflicts(output io.Writer, conflicts []Conflict) {
 	fmt.Fprintln(output, "TIME\tKIND\tCAUSE\tHOST\tSIZE\tFILE\tCOPY")
 	for _, conflict := range conflicts {
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%d\t%s\t%s\n", conflict.Time.Format(time.RFC3339), conflict.Kind,
-			quoteText(conflict.Cause), quoteText(conflict.Host), conflict.Size,
-			quoteText(conflict.OriginalPath), quoteText(conflict.Path))
+			QuoteText(conflict.Cause), QuoteText(conflict.Host), conflict.Size,
+			QuoteText(conflict.OriginalPath), QuoteText(conflict.Path))
 	}
 }
 
@@ -169,6 +169,6 @@ func PrintLocks(output io.Writer, locks []Lock) {
 		if lock.IsWaiting {
 			state = "waiting"
 		}
-		fmt.Fprintf(output, "%s\t%d\t%s\t%s\t%s\t%s\n", quoteText(lock.Host), lock.PID, lock.Mode, lock.Range, state, quoteText(lock.Path))
+		fmt.Fprintf(output, "%s\t%d\t%s\t%s\t%s\t%s\n", QuoteText(lock.Host), lock.PID, lock.Mode, lock.Range, state, QuoteText(lock.Path))
 	}
 }

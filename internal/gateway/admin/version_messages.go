@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple historyRequest History FileVersion syncRequest syncReply restoreRequest restoreReply RestoredKey
+//msgp:vartuple historyRequest History FileVersion syncRequest syncReply
 //msgp:timezone utc
 
 type historyRequest struct {
@@ -34,21 +34,6 @@ type FileVersion struct {
 	UID  string `json:"uid"`
 }
 
-type restoreRequest struct {
-	// Key is that of a file, or of a directory without its slash.
-	Key     string
-	Time    time.Time
-	Version model.VersionID
-	// IsSubtree selects the keys below Key that sort after After, instead of Key itself.
-	IsSubtree bool
-	After     string
-	IsDryRun  bool
-	// CauseByStuckKey has the keys that must stay, because the bucket lacks their last change.
-	CauseByStuckKey map[string]string
-	// SelectsRemovedDirectories selects the directories of the subtree that only a marker record shows. After is then a position among those records.
-	SelectsRemovedDirectories bool
-}
-
 type syncRequest struct {
 	Path string
 	// CauseByStuckKey has the keys that are not waited for.
@@ -56,23 +41,3 @@ type syncRequest struct {
 }
 
 type syncReply struct{ CauseByStuckKey map[string]string }
-
-type restoreReply struct {
-	Keys []RestoredKey
-	// FoundCount counts the keys that have the requested version, including those where it is current.
-	FoundCount int
-	// Next is the After of the next page, or empty.
-	Next           string
-	UnchangedCount int
-}
-
-// RestoredKey is a key whose current version was not the requested one.
-type RestoredKey struct {
-	Key        string          `json:"key"`
-	Version    model.VersionID `json:"version"`
-	Time       time.Time       `json:"time"`
-	Size       uint64          `json:"size"`
-	WasDeleted bool            `json:"was_deleted"`
-	// Failure says why the key could not be restored.
-	Failure string `json:"failure,omitempty"`
-}

@@ -14,6 +14,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
@@ -70,7 +71,7 @@ func TestHistoryAndAuditLogNameTheAuthorOfEachChange(t *testing.T) {
 	require.NoError(t, err)
 	var changes []string
 	for line := range strings.Lines(string(content)) {
-		var change admin.AuditedChange
+		var change recovery.AuditedChange
 		require.NoError(t, json.Unmarshal([]byte(line), &change))
 		changes = append(changes, strings.TrimSpace(fmt.Sprintf("%s@%s %s %s %s", change.UID, change.Host, change.Action, change.Path, change.NewPath)))
 	}

@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"context"
@@ -18,11 +18,11 @@ const (
 	keyRetryDelay     = time.Second
 )
 
-// skippedKeysKey is the context key of RecoveryOptions.SkippedKeys.
+// skippedKeysKey is the context key of Options.SkippedKeys.
 type skippedKeysKey struct{}
 
 // retryKeyRequest repeats sendRequest while the store answers it with a server error. After keyFailureTimeout its error
-// satisfies isKeyRefused, so that one key cannot keep all shards suspended. Throttling has no such limit,
+// satisfies admin.IsKeyRefused, so that one key cannot keep all shards suspended. Throttling has no such limit,
 // so an operator can skip key, which fails in the same way without a request.
 func retryKeyRequest[Result any](
 	ctx context.Context, s *Server, key string, sendRequest func() (Result, error),
@@ -48,7 +48,7 @@ func retryKeyRequest[Result any](
 	}
 }
 
-// headRecoveredKey is headCurrent with retryKeyRequest.
+// headRecoveredKey is HeadCurrent with retryKeyRequest.
 func (s *Server) headRecoveredKey(ctx context.Context, key string) (*bucket.Object, error) {
-	return retryKeyRequest(ctx, s, key, func() (*bucket.Object, error) { return s.headCurrent(ctx, key) })
+	return retryKeyRequest(ctx, s, key, func() (*bucket.Object, error) { return s.HeadCurrent(ctx, key) })
 }

@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -61,7 +61,7 @@ type recoveryRequest struct {
 	Displaced        []model.ObjectRef
 	Exported         []model.ObjectRef
 	Write            keytable.DirectWrite
-	// SkippedKeys is that of RecoveryOptions, in every step.
+	// SkippedKeys is that of Options, in every step.
 	SkippedKeys []string
 }
 

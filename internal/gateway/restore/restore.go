@@ -1,4 +1,6 @@
-package admin
+// Package restore owns `duplexfs restore`, which makes earlier versions of files and directories current again, with
+// the permissions that they had.
+package restore
 
 import (
 	"cmp"
@@ -11,14 +13,15 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 var restoreMethod = rpc.NewMethod[restoreRequest, restoreReply](712, "admin.restore")
 
-// RestoreOptions configures Restore. Exactly one of Time and Version is set.
-type RestoreOptions struct {
+// Options configures Run. Exactly one of Time and Version is set.
+type Options struct {
 	Path     string
 	Time     time.Time
 	Version  model.VersionID
@@ -27,8 +30,8 @@ type RestoreOptions struct {
 	ReportProgress func(keyCount int)
 }
 
-// RestoreReport is the result of Restore.
-type RestoreReport struct {
+// Report is the result of Run.
+type Report struct {
 	IsDryRun       bool          `json:"dry_run"`
 	Keys           []RestoredKey `json:"keys"`
 	UnchangedCount int           `json:"unchanged"`
@@ -37,28 +40,28 @@ type RestoreReport struct {
 
 // Restore gives each key at or below a path the version that it had at a time, as a new version.
 // It deletes nothing, and it can run again after an interruption.
-func (c *Client) Restore(ctx context.Context, options RestoreOptions) (*RestoreReport, error) {
+func Run(ctx context.Context, c *admin.Client, options Options) (*Report, error) {
 	if options.Time.IsZero() == (options.Version == "") {
 		return nil, errors.New("give either --at or --version")
 	}
-	key, err := parseKey(options.Path)
+	key, err := admin.ParseKey(options.Path)
 	request := &restoreRequest{Key: key, Time: options.Time, Version: options.Version, IsDryRun: options.IsDryRun}
 	if err == nil {
-		request.CauseByStuckKey, err = c.exportPendingChanges(ctx, options.Path)
+		request.CauseByStuckKey, err = exportPendingChanges(ctx, c, options.Path)
 	}
 	if err != nil {
 		return nil, err
 	}
-	isFileOnly := options.Version != "" || isAliasPath(options.Path)
+	isFileOnly := options.Version != "" || admin.IsAliasPath(options.Path)
 	if !isFileOnly {
-		if request.IsSubtree, err = c.hasAlias(ctx, key); err != nil {
+		if request.IsSubtree, err = hasAlias(ctx, c, key); err != nil {
 			return nil, err
 		}
 	}
 	// Each page reports the directories above its keys.
-	report, restoredByKey, foundCount := &RestoreReport{IsDryRun: options.IsDryRun, Keys: []RestoredKey{}}, map[string]RestoredKey{}, 0
+	report, restoredByKey, foundCount := &Report{IsDryRun: options.IsDryRun, Keys: []RestoredKey{}}, map[string]RestoredKey{}, 0
 	for hasMore := true; hasMore; request.IsSubtree = true {
-		reply, err := callGateway(ctx, c, key, restoreMethod, request)
+		reply, err := admin.CallGateway(ctx, c, key, restoreMethod, request)
 		if err != nil {
 			return nil, err
 		}
@@ -75,7 +78,7 @@ func (c *Client) Restore(ctx context.Context, options RestoreOptions) (*RestoreR
 	}
 	causeByStuckKey := request.CauseByStuckKey
 	if !options.IsDryRun {
-		causeByStuckKey, err = c.syncPath(ctx, options.Path, request.CauseByStuckKey)
+		causeByStuckKey, err = c.SyncPath(ctx, options.Path, request.CauseByStuckKey)
 	}
 	for stuckKey, cause := range causeByStuckKey {
 		restored := cmp.Or(restoredByKey[stuckKey], RestoredKey{Key: stuckKey, Time: options.Time})
@@ -91,46 +94,46 @@ func (c *Client) Restore(ctx context.Context, options RestoreOptions) (*RestoreR
 }
 
 // hasAlias reports whether key is a current object beside a directory. Its plain name is then that of the directory alone.
-func (c *Client) hasAlias(ctx context.Context, key string) (bool, error) {
+func hasAlias(ctx context.Context, c *admin.Client, key string) (bool, error) {
 	if key == "" {
 		return false, nil
 	}
-	if object, err := callGateway(ctx, c, key, inspectKeyMethod, &inspectRequest{Key: key}); err != nil || object.BucketVersion == "" {
+	if object, err := c.InspectKey(ctx, key); err != nil || object.BucketVersion == "" {
 		return false, err
 	}
-	directory, err := callGateway(ctx, c, key, inspectKeyMethod, &inspectRequest{Key: key + "/"})
-	return err == nil && directory.State != StateAbsent, err
+	directory, err := c.InspectKey(ctx, key+"/")
+	return err == nil && directory.State != admin.StateAbsent, err
 }
 
 // exportPendingChanges puts the content that a restore replaces into the history. It includes the
 // removal of any ancestor of path.
-func (c *Client) exportPendingChanges(ctx context.Context, path string) (causeByStuckKey map[string]string, err error) {
+func exportPendingChanges(ctx context.Context, c *admin.Client, path string) (causeByStuckKey map[string]string, err error) {
 	for index, character := range path {
 		if character != '/' {
 			continue
 		}
 		if ancestor, err := c.InspectPath(ctx, path[:index]); err != nil {
 			return nil, err
-		} else if ancestor.Inode == 0 && ancestor.State != StateNotImported {
-			return c.syncPath(ctx, path[:index], nil)
+		} else if ancestor.Inode == 0 && ancestor.State != admin.StateNotImported {
+			return c.SyncPath(ctx, path[:index], nil)
 		}
 	}
-	return c.syncPath(ctx, path, nil)
+	return c.SyncPath(ctx, path, nil)
 }
 
 // Print writes r as text.
-func (r *RestoreReport) Print(output io.Writer) {
+func (r *Report) Print(output io.Writer) {
 	if len(r.Keys) > 0 {
 		fmt.Fprintln(output, "ACTION\tVERSION OF\tSIZE\tKEY")
 	}
 	for _, key := range r.Keys {
 		action, suffix := "revert", ""
 		if key.Failure != "" {
-			action, suffix = "failed", ": "+quoteText(key.Failure)
+			action, suffix = "failed", ": "+admin.QuoteText(key.Failure)
 		} else if key.WasDeleted {
 			action = "undelete"
 		}
-		fmt.Fprintf(output, "%s\t%s\t%d\t%s%s\n", action, formatTime(key.Time), key.Size, quoteText(key.Key), suffix)
+		fmt.Fprintf(output, "%s\t%s\t%d\t%s%s\n", action, admin.FormatTime(key.Time), key.Size, admin.QuoteText(key.Key), suffix)
 	}
 	if r.IsDryRun {
 		fmt.Fprintf(output, "To restore: %d. Unchanged: %d. This is a dry run. Nothing has changed.\n", len(r.Keys)-r.FailureCount, r.UnchangedCount)

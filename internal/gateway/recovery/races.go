@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -26,11 +27,11 @@ func (s *Server) storeRetainedCopies(
 		return nil, err
 	}
 	next = []byte(records[len(records)-1].Key)
-	return next, runConcurrently(ctx, records, func(ctx context.Context, record *namespace.RetainedCopy) error {
+	return next, admin.RunConcurrently(ctx, records, func(ctx context.Context, record *namespace.RetainedCopy) error {
 		_, err := retryKeyRequest(ctx, s, record.Key, func() (wire.Empty, error) {
 			return wire.Empty{}, s.Syncer.StoreRetainedCopy(ctx, record)
 		})
-		if isKeyRefused(err) { // The refusal of all writes must stop the recovery, before it discards the bytes.
+		if admin.IsKeyRefused(err) { // The refusal of all writes must stop the recovery, before it discards the bytes.
 			probeErr := s.probeWrites(ctx)
 			if probeErr != nil {
 				return probeErr
@@ -50,7 +51,7 @@ func (p *exportPlan) recordExportedSaves(ctx context.Context) error {
 }
 
 func (s *Server) recordSaves(ctx context.Context, caller shard.RecoveryCaller, versions []model.ObjectRef) error {
-	return runConcurrently(ctx, versions, func(ctx context.Context, version *model.ObjectRef) error {
+	return admin.RunConcurrently(ctx, versions, func(ctx context.Context, version *model.ObjectRef) error {
 		save := keytable.ExportedSave{
 			StoreTime: s.Bucket.GetTime().UnixNano(), MayOverlapUpload: keytable.IsMultipartETag(version.ETag),
 		}
@@ -80,7 +81,7 @@ func (e *entryExporter) keepUnseenImport(ctx context.Context, source *namespace.
 
 // reportRefusal stores err, the result of action on key, in the report if a retry would not change it. Otherwise it returns err.
 func reportRefusal(ctx context.Context, caller shard.RecoveryCaller, rowPrefix, key, action string, err error) error {
-	if isKeyRefused(err) || status.Is(err, status.NotFound) || status.Is(err, status.DataLoss) {
+	if admin.IsKeyRefused(err) || status.Is(err, status.NotFound) || status.Is(err, status.DataLoss) {
 		return storeReportRows(ctx, caller, makeExceptionRow(rowPrefix+" "+key, RecoveredSave{Key: key, RefusalCause: action + ": " + err.Error()}))
 	}
 	return err

@@ -1,4 +1,4 @@
-package admin
+package restore
 
 import (
 	"cmp"
@@ -25,7 +25,7 @@ func (r *restorer) findRootDefaults(ctx context.Context, creationTime time.Time)
 	atRequest, requestErr := r.findVersionAt(ctx, reconcile.RootKey, r.request.Time)
 	// The oldest version has the permissions from before the first change.
 	version, defaults := cmp.Or(atCreation, atRequest, new(history[len(history)-1])), r.Syncer.GetDefaults()
-	if err := cmp.Or(err, requestErr, r.fetchMetadata(ctx, version)); err != nil || version.Refusal != nil {
+	if err := cmp.Or(err, requestErr, r.FetchMetadata(ctx, version)); err != nil || version.Refusal != nil {
 		return defaults, cmp.Or(err, version.Refusal)
 	}
 	_, attributes := version.GetAttributes(defaults.Directory)

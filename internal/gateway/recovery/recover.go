@@ -1,4 +1,7 @@
-package admin
+// Package recovery owns `duplexfs recover`, which returns a cluster to service after shards have lost their majority:
+// it writes what the surviving replicas have to the bucket, and starts the shards empty. It also keeps the records in
+// the bucket that must outlive a majority, namely revocations and the removals of lost gateways.
+package recovery
 
 import (
 	"bufio"
@@ -17,6 +20,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 )
@@ -29,8 +33,8 @@ const (
 
 var recoveryMethod = rpc.NewMethod[recoveryRequest, recoveryReply](710, "admin.recover_shard")
 
-// RecoveryOptions configures Recover.
-type RecoveryOptions struct {
+// Options configures Run.
+type Options struct {
 	// Lost names the gateways that are gone for good.
 	Lost     []membership.NodeID
 	IsDryRun bool
@@ -39,11 +43,11 @@ type RecoveryOptions struct {
 	// ReportProgress receives the name of each step as it begins.
 	ReportProgress func(step string)
 	// PrintReport receives the result. Until it succeeds, the cluster keeps the report for the next run.
-	PrintReport func(*RecoveryReport) error
+	PrintReport func(*Report) error
 }
 
-// RecoveryReport is the result of Recover.
-type RecoveryReport struct {
+// Report is the result of Run.
+type Report struct {
 	IsDryRun bool `json:"dry_run"`
 	// Shards lists the data shards that lost their majority.
 	Shards []RecoveredShard `json:"shards"`
@@ -85,9 +89,9 @@ type AuditedClusterChange struct {
 	Error     string          `json:"error,omitempty"`
 }
 
-// recovery is one run of Recover.
+// recovery is one run of Run.
 type recovery struct {
-	*Client
+	*admin.Client
 	// mutex serializes the handlers of replies.
 	mutex sync.Mutex
 	// completeUntil has the shards that lost their majority.
@@ -99,12 +103,12 @@ type recovery struct {
 // Recover restores service after shards have lost their majority. A surviving replica can contradict
 // the other shards, so all of them write what they have to the bucket and then start empty, as a
 // new cluster on that bucket would. After an interruption it can run again.
-func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
-	plan, err := c.caller.PlanQuorums(ctx, options.Lost)
+func Run(ctx context.Context, c *admin.Client, options Options) error {
+	plan, err := c.Caller.PlanQuorums(ctx, options.Lost)
 	if err != nil {
 		return err
 	}
-	if len(plan.Survivors) == 0 && !c.GetStatus(ctx).needsRecovery() {
+	if len(plan.Survivors) == 0 && !c.GetStatus(ctx).NeedsRecovery() {
 		return errors.New("no shard has lost its majority: see duplexfs status, and duplexfs node remove for a gateway that is gone")
 	}
 	run := &recovery{Client: c, skippedKeys: options.SkippedKeys, completeUntil: map[statemachine.ShardID]int64{}}
@@ -142,7 +146,7 @@ func (c *Client) Recover(ctx context.Context, options RecoveryOptions) error {
 		{"storing permissions", true, func() error { return exports.storePermissions(ctx) }},
 		{"recording the exports", true, func() error { return exports.recordExportedSaves(ctx) }},
 		{"removing pointers", true, func() error { return run.removePointers(ctx) }},
-		{"storing the report", true, func() error { return run.storeExportReport(ctx, &exports.report, report.RecoveryReport) }},
+		{"storing the report", true, func() error { return run.storeExportReport(ctx, &exports.report, report.Report) }},
 		{"clearing shards", false, func() error { return run.clearShards(ctx) }},
 		{"resuming shards", false, func() error { return run.callShards(ctx, recoveryRequest{Step: stepResume}, nil) }},
 		{"restoring extended attributes", false, func() error { return run.restoreAnnotations(ctx) }},
@@ -172,8 +176,8 @@ func findSystemShard(plan *shard.QuorumPlan) *RecoveredShard {
 // restoreQuorums also stores the time of the system shard, which has no suspension that could hold it.
 func (r *recovery) restoreQuorums(ctx context.Context, plan *shard.QuorumPlan) error {
 	system := findSystemShard(plan)
-	isRepeated := system == nil && r.GetStatus(ctx).unrecoveredCount > 0
-	if err := r.caller.RestoreQuorums(ctx, plan); err != nil {
+	isRepeated := system == nil && r.GetStatus(ctx).UnrecoveredCount > 0
+	if err := r.Caller.RestoreQuorums(ctx, plan); err != nil {
 		return err
 	}
 	if isRepeated {
@@ -182,7 +186,7 @@ func (r *recovery) restoreQuorums(ctx context.Context, plan *shard.QuorumPlan) e
 		}
 		system = &RecoveredShard{} // the first run ended before it stored the time
 	}
-	return r.storeRootRows(ctx, makeReportRow(systemRowName, RecoveryReport{SystemShard: system}))
+	return r.storeRootRows(ctx, makeReportRow(systemRowName, Report{SystemShard: system}))
 }
 
 func (r *recovery) addSuspension(request *recoveryRequest, reply *recoveryReply) {
@@ -198,7 +202,7 @@ func (r *recovery) clearShards(ctx context.Context) error {
 			return err
 		}
 	}
-	annotatingRow := makeReportRow(namespace.AnnotatingRowName, RecoveryReport{})
+	annotatingRow := makeReportRow(namespace.AnnotatingRowName, Report{})
 	return r.storeRootRows(ctx, annotatingRow, namespace.ReportRow{Name: exportedRowName})
 }
 
@@ -212,10 +216,10 @@ func (r *recovery) restoreAnnotations(ctx context.Context) error {
 }
 
 // deliverReport deletes the stored report once printReport has succeeded.
-func (r *recovery) deliverReport(ctx context.Context, printReport func(*RecoveryReport) error) error {
+func (r *recovery) deliverReport(ctx context.Context, printReport func(*Report) error) error {
 	report, err := r.readReport(ctx)
 	if err == nil {
-		err = printReport(report.RecoveryReport)
+		err = printReport(report.Report)
 	}
 	if err != nil {
 		return err
@@ -229,7 +233,7 @@ type replyHandler func(*recoveryRequest, *recoveryReply)
 // runOnShards calls run concurrently for every data shard.
 func (r *recovery) runOnShards(ctx context.Context, run func(context.Context, statemachine.ShardID) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for index := range r.router.ShardCount() {
+	for index := range r.Router.ShardCount() {
 		group.Go(func() error { return run(ctx, statemachine.ShardID(index+1)) })
 	}
 	return group.Wait()
@@ -239,7 +243,7 @@ func (r *recovery) runOnShards(ctx context.Context, run func(context.Context, st
 func (r *recovery) callShard(ctx context.Context, request recoveryRequest, handleReply replyHandler) error {
 	request.SkippedKeys = r.skippedKeys
 	for hasMore := true; hasMore; hasMore = len(request.Cursor) > 0 {
-		reply, err := membership.CallShard(ctx, r.router, request.Shard, recoveryMethod, &request)
+		reply, err := membership.CallShard(ctx, r.Router, request.Shard, recoveryMethod, &request)
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", request.Shard, err)
 		}
@@ -277,7 +281,7 @@ func sendBatches[Item any](ctx context.Context, r *recovery, items map[statemach
 
 // AddAuditLog adds the changes in an audit log that are later than the last surviving one of their
 // shard. It skips other lines, such as one that a crash has cut short.
-func (r *RecoveryReport) AddAuditLog(auditLog io.Reader) error {
+func (r *Report) AddAuditLog(auditLog io.Reader) error {
 	completeUntil := map[statemachine.ShardID]time.Time{}
 	for _, shard := range r.Shards {
 		completeUntil[shard.Shard] = shard.CompleteUntil
@@ -298,7 +302,7 @@ func (r *RecoveryReport) AddAuditLog(auditLog io.Reader) error {
 	return lines.Err()
 }
 
-func (r *RecoveryReport) addClusterChange(line []byte) {
+func (r *Report) addClusterChange(line []byte) {
 	var change AuditedClusterChange
 	if r.SystemShard != nil && json.Unmarshal(line, &change) == nil && change.Request != nil &&
 		change.Operation != membership.ForceTopology.Name && change.Time.After(r.SystemShard.CompleteUntil) {
@@ -307,33 +311,33 @@ func (r *RecoveryReport) addClusterChange(line []byte) {
 }
 
 // Print writes r as text.
-func (r *RecoveryReport) Print(output io.Writer) {
+func (r *Report) Print(output io.Writer) {
 	if r.IsDryRun {
 		fmt.Fprintln(output, "This is a dry run. Nothing has changed.")
 	} else {
 		fmt.Fprintf(output, "The cluster serves again. Saves that were exported from the surviving replicas: %d.\n", r.ExportedCount)
 	}
 	if r.SystemShard != nil {
-		fmt.Fprintf(output, "\nCertificates and tokens are complete until %s. Repeat any later change to them, except a certificate revoke that succeeded.\n", formatTime(r.SystemShard.CompleteUntil))
+		fmt.Fprintf(output, "\nCertificates and tokens are complete until %s. Repeat any later change to them, except a certificate revoke that succeeded.\n", admin.FormatTime(r.SystemShard.CompleteUntil))
 	}
 	if len(r.DoubtfulClusterChanges) > 0 {
 		fmt.Fprintln(output, "The audit logs have these.\nTIME\tOPERATOR\tOPERATION\tREQUEST")
 	}
 	for _, change := range r.DoubtfulClusterChanges {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", formatTime(change.Time), quoteText(change.Operator), quoteText(change.Operation), quoteText(string(change.Request)))
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", admin.FormatTime(change.Time), admin.QuoteText(change.Operator), admin.QuoteText(change.Operation), admin.QuoteText(string(change.Request)))
 	}
 	if len(r.Shards) > 0 {
 		fmt.Fprintln(output, "\nThese shards lost their majority. A later change is missing unless it had reached the bucket.\nSHARD\tCOMPLETE UNTIL")
 	}
 	for _, shard := range r.Shards {
-		fmt.Fprintf(output, "%d\t%s\n", shard.Shard, formatTime(shard.CompleteUntil))
+		fmt.Fprintf(output, "%d\t%s\n", shard.Shard, admin.FormatTime(shard.CompleteUntil))
 	}
 	if len(r.DoubtfulChanges) > 0 {
 		fmt.Fprintln(output, "\nThe audit logs have these later changes.\nTIME\tCHANGE\tHOST\tUID\tPATH\tNEW PATH")
 	}
 	for _, change := range r.DoubtfulChanges {
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\n",
-			formatTime(change.Time), quoteText(change.Action), quoteText(change.Host), quoteText(change.UID), quoteText(change.Path), quoteText(change.NewPath))
+			admin.FormatTime(change.Time), admin.QuoteText(change.Action), admin.QuoteText(change.Host), admin.QuoteText(change.UID), admin.QuoteText(change.Path), admin.QuoteText(change.NewPath))
 	}
 	if len(r.Exceptions) > 0 {
 		fmt.Fprintln(output, "\nThese saves are not under their keys.\nKEY\tRESULT")
@@ -342,15 +346,15 @@ func (r *RecoveryReport) Print(output io.Writer) {
 		var results []string
 		for _, part := range [][2]string{{"conflict copy", save.ConflictKey}, {"still at", save.SourceKey}, {"lost", save.LossCause}, {"refused", save.RefusalCause}} {
 			if part[1] != "" {
-				results = append(results, part[0]+": "+quoteText(part[1]))
+				results = append(results, part[0]+": "+admin.QuoteText(part[1]))
 			}
 		}
-		fmt.Fprintf(output, "%s\t%s\n", quoteText(save.Key), strings.Join(results, "; "))
+		fmt.Fprintf(output, "%s\t%s\n", admin.QuoteText(save.Key), strings.Join(results, "; "))
 	}
 	if len(r.UndeletedKeys) > 0 {
 		fmt.Fprintln(output, "\nThese objects remain, although their files were renamed, replaced or removed.\nKEY\tCAUSE")
 	}
 	for _, key := range r.UndeletedKeys {
-		fmt.Fprintf(output, "%s\t%s\n", quoteText(key.Key), quoteText(key.Cause))
+		fmt.Fprintf(output, "%s\t%s\n", admin.QuoteText(key.Key), admin.QuoteText(key.Cause))
 	}
 }

@@ -1,4 +1,4 @@
-package admin
+package restore
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 )
@@ -120,7 +121,7 @@ func (r *restorer) selectPage(ctx context.Context) (selected []bucket.Version, c
 			changedPrefixes = append(changedPrefixes, history[0].Key)
 		}
 	}
-	return selected, changedPrefixes, runConcurrently(ctx, oldestVersions, r.reportIfExpired)
+	return selected, changedPrefixes, admin.RunConcurrently(ctx, oldestVersions, r.reportIfExpired)
 }
 
 // reportIfExpired lists the key of oldest as failed if that version, which follows the requested time, has replaced another.
@@ -129,7 +130,7 @@ func (r *restorer) reportIfExpired(ctx context.Context, oldest *bucket.Version) 
 		return nil
 	}
 	r.changeKey(ctx, RestoredKey{Key: oldest.Key, Time: r.request.Time}, func(*RestoredKey) (isChanged bool, err error) {
-		if err := r.fetchMetadata(ctx, oldest); err != nil {
+		if err := r.FetchMetadata(ctx, oldest); err != nil {
 			return false, err
 		}
 		// A client can delete a key that never existed, so a recent delete marker shows nothing.

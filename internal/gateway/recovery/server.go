@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -19,6 +20,15 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
+
+// Server performs the steps of Run on the shards that its gateway leads.
+type Server struct{ *admin.Server }
+
+// Register adds the handlers of s to its node.
+func (s *Server) Register() {
+	rpc.Handle(s.Node.Mux(), recoveryMethod, admin.AllowedRoles, s.serveRecovery)
+	namespace.RegisterRecovery(s.Node.Config().Registry)
+}
 
 func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *recoveryRequest) (*recoveryReply, error) {
 	leader, err := s.Node.GetLeader(request.Shard)
@@ -86,7 +96,7 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 	case step == stepKeepDisplaced:
 		err = s.keepDisplacedVersions(ctx, caller, request.Displaced)
 	case step == stepRemovePointers:
-		err = runConcurrently(ctx, request.Displaced, func(ctx context.Context, version *model.ObjectRef) error {
+		err = admin.RunConcurrently(ctx, request.Displaced, func(ctx context.Context, version *model.ObjectRef) error {
 			return s.Bucket.RemovePointer(ctx, version.Key, version.Version)
 		})
 	case step == stepClear || step == stepResetKeyRecords:
@@ -152,8 +162,8 @@ func (s *Server) inspectKeys(ctx context.Context, leader *shard.Leader, names []
 	if err != nil {
 		return nil, err
 	}
-	return keys, runConcurrently(ctx, keys, func(ctx context.Context, key *inspectedKey) error {
-		if err := s.compareWithRecord(ctx, key, records[key.Current.Key]); !isKeyRefused(err) { // an export meets the refusal again
+	return keys, admin.RunConcurrently(ctx, keys, func(ctx context.Context, key *inspectedKey) error {
+		if err := s.compareWithRecord(ctx, key, records[key.Current.Key]); !admin.IsKeyRefused(err) { // an export meets the refusal again
 			return err
 		}
 		return s.probeWrites(ctx)
@@ -219,11 +229,11 @@ func (s *Server) restoreAnnotations(ctx context.Context, caller shard.RecoveryCa
 	if root, err := s.Resolver.LookupName(ctx, model.RootRef.Location); root.Inode == 0 {
 		return cmp.Or(err, status.Errorf(status.Unavailable, "the root directory has not been created again yet"))
 	}
-	err := runConcurrently(ctx, annotations, func(ctx context.Context, annotation *namespace.Annotation) error {
+	err := admin.RunConcurrently(ctx, annotations, func(ctx context.Context, annotation *namespace.Annotation) error {
 		err := s.applyAnnotation(ctx, annotation)
 		if isAbsent := status.Is(err, status.NotFound); isAbsent && len(annotation.ExtendedAttributes) == 0 {
 			err = nil
-		} else if isAbsent || isKeyRefused(err) {
+		} else if isAbsent || admin.IsKeyRefused(err) {
 			save := RecoveredSave{Key: annotation.Path, LossCause: "extended attributes or conflict record: " + err.Error()}
 			err = storeReportRows(ctx, caller, makeExceptionRow("annotation "+annotation.Path, save))
 		}
@@ -245,7 +255,7 @@ func (s *Server) applyAnnotation(ctx context.Context, annotation *namespace.Anno
 		names = []string{keymap.EncodeName(component), name}
 	}
 	for _, candidate := range names {
-		location, err := s.importPath(ctx, encodeEntryPath(prefix+candidate))
+		location, err := s.importPath(ctx, admin.EncodeEntryPath(prefix+candidate))
 		if err != nil {
 			return err
 		}

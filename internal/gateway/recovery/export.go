@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"context"
@@ -18,6 +18,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
@@ -69,15 +70,10 @@ func (s *Server) newExporters(ctx context.Context, caller shard.RecoveryCaller, 
 	return exporters, err
 }
 
-// isKeyRefused reports whether err is an answer of the store that a retry would not change.
-func isKeyRefused(err error) bool {
-	return slices.Contains([]status.Code{status.PermissionDenied, status.Archived, status.InvalidArgument, status.Unsupported}, status.GetCode(err))
-}
-
 func (s *Server) exportEntries(ctx context.Context, caller shard.RecoveryCaller, orders []exportOrder) (results []exportResult, err error) {
 	exporters, err := s.newExporters(ctx, caller, orders)
 	if err == nil {
-		err = runConcurrently(ctx, exporters, func(ctx context.Context, exporter *entryExporter) error { return exporter.exportEntry(ctx) })
+		err = admin.RunConcurrently(ctx, exporters, func(ctx context.Context, exporter *entryExporter) error { return exporter.exportEntry(ctx) })
 	}
 	for index := range exporters {
 		results = append(results, exporters[index].result)
@@ -101,7 +97,7 @@ func (e *entryExporter) exportEntry(ctx context.Context) (err error) {
 	source, save := e.directory.MakeExportSource(e.entry, e.key), &e.result.Save
 	if e.order.Location.Name == "" {
 		source.Snapshot.Stat.Kind = model.KindDirectory
-		if err = e.exportMarker(ctx, source); isKeyRefused(err) {
+		if err = e.exportMarker(ctx, source); admin.IsKeyRefused(err) {
 			save.RefusalCause, err = err.Error(), nil
 		}
 		return err
@@ -109,14 +105,14 @@ func (e *entryExporter) exportEntry(ctx context.Context) (err error) {
 	if err := e.protectReplacement(ctx, source); err != nil {
 		return err
 	}
-	if e.result.Stored, err = e.exportFile(ctx, source); isKeyRefused(err) {
+	if e.result.Stored, err = e.exportFile(ctx, source); admin.IsKeyRefused(err) {
 		save.RefusalCause = err.Error()
 		e.result.Stored, err = e.keepRefusedFile(ctx, *source)
 	}
-	if isKeyRefused(err) || status.Is(err, status.DataLoss) {
+	if admin.IsKeyRefused(err) || status.Is(err, status.DataLoss) {
 		save.LossCause = err.Error()
 		slog.Warn("save lost", "audit", true, "path", save.Key, "host", source.Sync.Host, "cause", save.LossCause)
-		if err = e.keepReadableParts(ctx, *source); isKeyRefused(err) || status.Is(err, status.DataLoss) {
+		if err = e.keepReadableParts(ctx, *source); admin.IsKeyRefused(err) || status.Is(err, status.DataLoss) {
 			return nil
 		}
 	}
@@ -134,7 +130,7 @@ func (e *entryExporter) exportFile(ctx context.Context, source *namespace.Export
 	if err == nil && e.order.NeedsBackup {
 		err = e.backUpVersion(ctx, replaceable)
 	}
-	if isKeyRefused(err) || status.Is(err, status.NotFound) || status.Is(err, status.DataLoss) {
+	if admin.IsKeyRefused(err) || status.Is(err, status.NotFound) || status.Is(err, status.DataLoss) {
 		replaceable = nil
 	} else if err != nil {
 		return nil, err
@@ -180,7 +176,7 @@ func setSourceVersion(source *namespace.ExportSource, version *model.ObjectRef) 
 // keepRefusedFile leaves the bytes of source at the key of their last export, or else stores them where the store accepts them.
 func (e *entryExporter) keepRefusedFile(ctx context.Context, source namespace.ExportSource) (*model.ObjectRef, error) {
 	if version := source.Sync.Source; version != nil && source.Sync.Revision == source.Snapshot.Stat.Revision {
-		if current, err := e.headRecoveredKey(ctx, version.Key); err != nil && !isKeyRefused(err) {
+		if current, err := e.headRecoveredKey(ctx, version.Key); err != nil && !admin.IsKeyRefused(err) {
 			return nil, err
 		} else if err == nil && bucket.IsSameVersion(&current.ObjectRef, version) {
 			e.result.Save.SourceKey = version.Key
@@ -188,7 +184,7 @@ func (e *entryExporter) keepRefusedFile(ctx context.Context, source namespace.Ex
 		}
 	}
 	stored, err := e.storeInNearestDirectory(ctx, source)
-	if isKeyRefused(err) { // the metadata that the copy would inherit can be unreadable
+	if admin.IsKeyRefused(err) { // the metadata that the copy would inherit can be unreadable
 		source.Sync.Source, source.Sync.Replaced, source.Sync.Fallbacks, source.Sync.OriginalKey = nil, nil, nil, ""
 		source.Snapshot.Stat.Attributes.Mode &= ownerModeMask
 		return e.storeInNearestDirectory(ctx, source)
@@ -217,7 +213,7 @@ func (e *entryExporter) keepReadableParts(ctx context.Context, source namespace.
 // storeInNearestDirectory stores a conflict copy in the entry's directory, or in the nearest ancestor that accepts it.
 func (e *entryExporter) storeInNearestDirectory(ctx context.Context, source namespace.ExportSource) (*model.ObjectRef, error) {
 	for prefix := e.order.Prefix; ; prefix, _ = keymap.SplitKey(strings.TrimSuffix(prefix, "/")) {
-		if stored, err := e.storeConflictCopy(ctx, prefix, &source); !isKeyRefused(err) || prefix == "" {
+		if stored, err := e.storeConflictCopy(ctx, prefix, &source); !admin.IsKeyRefused(err) || prefix == "" {
 			return stored, err
 		}
 		source.NeedsMetadata = false
@@ -295,9 +291,9 @@ func (s *Server) replaceVersion(ctx context.Context, key string, source *namespa
 func (s *Server) hasSameBytes(ctx context.Context, snapshot *model.Snapshot, version *model.ObjectRef) (isEqual bool, err error) {
 	isEqual = version.Version != "" && version.Size == snapshot.Stat.Size
 	for start := uint64(0); isEqual && start < version.Size; start += chunkref.MaxSize {
-		isEqual, err = s.compareRange(ctx, snapshot.Extents, version, start, min(start+chunkref.MaxSize, version.Size))
+		isEqual, err = s.CompareRange(ctx, snapshot.Extents, version, start, min(start+chunkref.MaxSize, version.Size))
 	}
-	if isKeyRefused(err) || status.Is(err, status.DataLoss) {
+	if admin.IsKeyRefused(err) || status.Is(err, status.DataLoss) {
 		return false, nil
 	}
 	return isEqual, err
@@ -366,9 +362,9 @@ func hasPermissions(marker *bucket.Object) bool {
 // deleteVersions deletes those of versions that are current, and returns the ones that remain so.
 func (s *Server) deleteVersions(ctx context.Context, versions []model.ObjectRef) (undeleted []UndeletedKey, err error) {
 	var mutex sync.Mutex
-	err = runConcurrently(ctx, versions, func(ctx context.Context, version *model.ObjectRef) error {
+	err = admin.RunConcurrently(ctx, versions, func(ctx context.Context, version *model.ObjectRef) error {
 		err := s.deleteIfCurrent(ctx, version)
-		if !isKeyRefused(err) && !status.Is(err, status.NotEmpty) {
+		if !admin.IsKeyRefused(err) && !status.Is(err, status.NotEmpty) {
 			return err
 		}
 		mutex.Lock()

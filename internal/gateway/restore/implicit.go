@@ -1,4 +1,4 @@
-package admin
+package restore
 
 import (
 	"context"
@@ -52,7 +52,7 @@ func compareWriteTimes(left, right bucket.Version) int {
 // findObjectWrite returns the time of the first of versions that an object client wrote, or the zero time.
 func (r *restorer) findObjectWrite(ctx context.Context, versions []bucket.Version) (time.Time, error) {
 	for _, version := range versions {
-		if err := r.fetchMetadata(ctx, &version); err != nil {
+		if err := r.FetchMetadata(ctx, &version); err != nil {
 			return time.Time{}, err
 		}
 		if version.Refusal == nil && (!version.Metadata.HasAttributes() || engine.DescribeExport(&version.Object).ID == "") {

@@ -1,4 +1,4 @@
-package admin
+package restore
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
@@ -58,7 +59,7 @@ func runByDepth(ctx context.Context, prefixes iter.Seq[string], run func(context
 		prefixesByDepth[depth] = append(prefixesByDepth[depth], prefix)
 	}
 	for _, depth := range slices.Sorted(maps.Keys(prefixesByDepth)) {
-		if err := runConcurrently(ctx, prefixesByDepth[depth], run); err != nil {
+		if err := admin.RunConcurrently(ctx, prefixesByDepth[depth], run); err != nil {
 			return err
 		}
 	}
@@ -78,7 +79,7 @@ func (r *restorer) undeleteAncestor(ctx context.Context, prefix string, descenda
 	if err != nil || marker == nil {
 		return err
 	}
-	if current, err := r.headCurrent(ctx, prefix); err != nil || current.Version != "" {
+	if current, err := r.HeadCurrent(ctx, prefix); err != nil || current.Version != "" {
 		return err
 	}
 	r.restoreVersion(ctx, marker)
@@ -135,7 +136,7 @@ func (r *restorer) writeInheritedMarker(ctx context.Context, history, descendant
 		return false, nil
 	}
 	last := history[index]
-	if err := r.fetchMetadata(ctx, &last); err != nil || last.Size > 0 || last.Refusal != nil {
+	if err := r.FetchMetadata(ctx, &last); err != nil || last.Size > 0 || last.Refusal != nil {
 		return false, err
 	}
 	if stored, err := r.findMarkerAttributes(ctx, &last, model.Attributes{}); stored == nil {

@@ -1,4 +1,4 @@
-package admin
+package restore
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 )
@@ -36,7 +37,7 @@ func (r *restorer) applyLaterPermissions(ctx context.Context, history []bucket.V
 	}
 	_, previous := replaced.GetAttributes(derived)
 	_, stated := history[len(history)-1].GetAttributes(derived)
-	statedMask := protocol.SetPermissions &^ findMissingPermissions(&history[len(history)-1])
+	statedMask := protocol.SetPermissions &^ admin.FindMissingPermissions(&history[len(history)-1])
 	statedMask.Copy(&derived, &stated)
 	statedMask.Copy(&later, &stated)
 	// An export with the same bytes and atime is that of a chmod or chown, which the restore must revert. The mtime can be that of the import.
@@ -62,7 +63,7 @@ func mayHaveSameBytes(next, replaced *bucket.Version) bool {
 // Both are nil if an object client has written it, or if a delete precedes it.
 func (r *restorer) findNextExport(ctx context.Context, history []bucket.Version) (next, replaced *bucket.Version, err error) {
 	for index, later := range slices.Backward(history[:len(history)-1]) {
-		if err := r.fetchMetadata(ctx, &later); err != nil || later.IsDeleteMarker {
+		if err := r.FetchMetadata(ctx, &later); err != nil || later.IsDeleteMarker {
 			return nil, nil, err
 		}
 		if later.Metadata.HasAttributes() {

@@ -1,4 +1,4 @@
-package admin
+package restore
 
 import (
 	"context"
@@ -17,7 +17,7 @@ func (r *restorer) skipBuriedUpload(ctx context.Context, history []bucket.Versio
 		return history, nil
 	}
 	for index, later := range slices.Backward(history) {
-		if err := r.fetchMetadata(ctx, &later); err != nil {
+		if err := r.FetchMetadata(ctx, &later); err != nil {
 			return nil, err
 		}
 		export := engine.DescribeExport(&later.Object)
@@ -35,7 +35,7 @@ func (r *restorer) skipBuriedUpload(ctx context.Context, history []bucket.Versio
 			return history, err
 		}
 		for _, between := range older[len(history) : len(older)-1] {
-			if err := r.fetchMetadata(ctx, &between); err != nil || !isUpload(between) || engine.DescribeExport(&between.Object).ID != "" {
+			if err := r.FetchMetadata(ctx, &between); err != nil || !isUpload(between) || engine.DescribeExport(&between.Object).ID != "" {
 				return history, err
 			}
 		}

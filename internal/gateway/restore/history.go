@@ -1,4 +1,4 @@
-package admin
+package restore
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -62,7 +63,7 @@ func (r *restorer) isMarkerKnownAt(ctx context.Context, prefix string, moment ti
 		return true, err
 	}
 	oldest := history[len(history)-1]
-	err = r.fetchMetadata(ctx, &oldest)
+	err = r.FetchMetadata(ctx, &oldest)
 	return !oldest.IsDeleteMarker && oldest.Refusal == nil && engine.DescribeExport(&oldest.Object).Replaced == "", err
 }
 
@@ -74,7 +75,7 @@ func (r *restorer) isMarkerOpaque(ctx context.Context, prefix string) (bool, err
 		return false, err
 	}
 	marker := history[0]
-	err = r.fetchMetadata(ctx, &marker)
+	err = r.FetchMetadata(ctx, &marker)
 	return !marker.Metadata.HasAttributes(), err
 }
 
@@ -146,7 +147,7 @@ func (r *restorer) inheritFromMarkers(ctx context.Context, key string, creationT
 // findMarkerAttributes returns the attributes that marker stores or keeps from an older version, or nil. defaults supplies those that it lacks.
 func (r *restorer) findMarkerAttributes(ctx context.Context, marker *bucket.Version, defaults model.Attributes) (*model.Attributes, error) {
 	if marker.Version != bucket.ReplacedMarkerVersion {
-		if err := r.fetchMetadata(ctx, marker); err != nil || marker.Refusal != nil {
+		if err := r.FetchMetadata(ctx, marker); err != nil || marker.Refusal != nil {
 			return nil, cmp.Or(err, marker.Refusal)
 		}
 	}
@@ -157,7 +158,7 @@ func (r *restorer) findMarkerAttributes(ctx context.Context, marker *bucket.Vers
 	if history, err := r.listMarkerVersions(ctx, marker.Key); err != nil || len(history) < 2 {
 		return nil, err
 	}
-	kept, _, err := r.findKeptAttributes(ctx, marker)
+	kept, _, err := r.FindKeptAttributes(ctx, marker)
 	return kept, err
 }
 
@@ -165,7 +166,7 @@ func (r *restorer) findMarkerAttributes(ctx context.Context, marker *bucket.Vers
 // warning is set if they are an estimate. It fills the Metadata of that version, whose own attributes take precedence.
 func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version) (found *model.Attributes, warning, err error) {
 	version := &history[len(history)-1]
-	if err = r.fetchMetadata(ctx, version); err != nil || findMissingPermissions(version) == 0 {
+	if err = r.FetchMetadata(ctx, version); err != nil || admin.FindMissingPermissions(version) == 0 {
 		return nil, nil, err
 	}
 	found, isEstimate, err := r.deriveAttributes(ctx, history, *version)
@@ -178,33 +179,29 @@ func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version)
 	return r.applyLaterPermissions(ctx, history, *found)
 }
 
-func findMissingPermissions(version *bucket.Version) protocol.AttributeMask {
-	return version.Metadata.FindMissingAttributes() & protocol.SetPermissions
-}
-
 // deriveAttributes is findAttributes for version, the last of history, which lacks permissions. Such an object write keeps
 // those of the file that it replaces. isEstimate is set for a result of estimatePermissions.
 func (r *restorer) deriveAttributes(ctx context.Context, history []bucket.Version, version bucket.Version) (found *model.Attributes, isEstimate bool, err error) {
-	kept, err := r.findKeptPermissions(ctx, &version, findMissingPermissions(&version))
-	if err != nil || kept.missing == 0 {
-		return &kept.attributes, false, err
+	kept, err := r.FindKeptPermissions(ctx, &version, admin.FindMissingPermissions(&version))
+	if err != nil || kept.Missing == 0 {
+		return &kept.Attributes, false, err
 	}
 	hasChanged := slices.ContainsFunc(history[:len(history)-1], func(later bucket.Version) bool {
-		err = r.fetchMetadata(ctx, &later)
-		return err != nil || later.IsDeleteMarker || findMissingPermissions(&later) != protocol.SetPermissions
+		err = r.FetchMetadata(ctx, &later)
+		return err != nil || later.IsDeleteMarker || admin.FindMissingPermissions(&later) != protocol.SetPermissions
 	})
 	if err != nil || !hasChanged {
 		return nil, false, err
 	}
-	found, err = r.findInheritedPermissions(ctx, version.Key, kept.creationTime)
+	found, err = r.findInheritedPermissions(ctx, version.Key, kept.CreationTime)
 	if isEstimate = err == nil && found == nil && !strings.HasSuffix(version.Key, "/"); isEstimate {
 		found, err = r.estimatePermissions(ctx, history)
 	}
 	if found == nil {
 		return nil, false, err
 	}
-	kept.missing.Copy(&kept.attributes, found)
-	return &kept.attributes, isEstimate, err
+	kept.Missing.Copy(&kept.Attributes, found)
+	return &kept.Attributes, isEstimate, err
 }
 
 // estimatePermissions returns the last permissions that history stores, or else those of a new file in its directory.
@@ -217,7 +214,7 @@ func (r *restorer) estimatePermissions(ctx context.Context, history []bucket.Ver
 	}
 	permissions := defaults.File
 	for _, later := range history[:len(history)-1] {
-		if err := r.fetchMetadata(ctx, &later); err != nil {
+		if err := r.FetchMetadata(ctx, &later); err != nil {
 			return nil, err
 		}
 		kind, attributes := later.GetAttributes(defaults.File)
@@ -228,45 +225,4 @@ func (r *restorer) estimatePermissions(ctx context.Context, history []bucket.Ver
 	}
 	permissions.Mode &= 0o600
 	return &permissions, nil
-}
-
-// findKeptAttributes returns the attributes that version, which stores none, keeps from older ones, or nil if those store no mode.
-func (s *Server) findKeptAttributes(ctx context.Context, version *bucket.Version) (found *model.Attributes, creationTime time.Time, err error) {
-	kept, err := s.findKeptPermissions(ctx, version, protocol.SetPermissions)
-	if kept.missing&protocol.SetMode == 0 {
-		found = &kept.attributes
-	}
-	return found, kept.creationTime, err
-}
-
-// keptPermissions is what the older versions of a file store.
-type keptPermissions struct {
-	attributes model.Attributes
-	// missing selects what none of them stores. Unless it is 0, creationTime is when the file was first written.
-	missing      protocol.AttributeMask
-	creationTime time.Time
-}
-
-// findKeptPermissions takes each permission in missing from the newest version below version that stores it.
-func (s *Server) findKeptPermissions(ctx context.Context, version *bucket.Version, missing protocol.AttributeMask) (kept keptPermissions, err error) {
-	isOlder, kept := false, keptPermissions{missing: missing, creationTime: version.LastModified}
-	var boundary engine.HistoryBoundary
-	boundary.AddVersion(&version.Object)
-	scanErr := s.Bucket.ScanHistory(ctx, version.Key, func(candidate *bucket.Version) bool {
-		if !isOlder {
-			isOlder = candidate.Version == version.Version
-			return true
-		}
-		if err = cmp.Or(s.fetchMetadata(ctx, candidate), candidate.Refusal); err != nil || candidate.IsDeleteMarker || boundary.AddVersion(&candidate.Object) {
-			return false
-		}
-		kind, attributes := candidate.GetAttributes(model.Attributes{})
-		if kind == model.KindSymlink {
-			return false
-		}
-		(kept.missing | protocol.SetModifyTime | protocol.SetAccessTime).Copy(&kept.attributes, &attributes)
-		kept.missing, kept.creationTime = kept.missing&findMissingPermissions(candidate), candidate.LastModified
-		return kept.missing != 0
-	})
-	return kept, cmp.Or(err, scanErr)
 }

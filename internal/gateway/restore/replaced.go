@@ -1,4 +1,4 @@
-package admin
+package restore
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
@@ -54,7 +55,7 @@ func (r *restorer) restoreRemovedDirectories(ctx context.Context) error {
 	}
 	r.reply.Next = next
 	prefixes := map[string]bool{}
-	if err := runConcurrently(ctx, records, func(ctx context.Context, record *model.ObjectRef) error {
+	if err := admin.RunConcurrently(ctx, records, func(ctx context.Context, record *model.ObjectRef) error {
 		key, err := r.Bucket.ReadMarkerKey(ctx, record)
 		if key == "" || r.request.Key != "" && !strings.HasPrefix(key, r.request.Key+"/") {
 			return err
@@ -72,7 +73,7 @@ func (r *restorer) restoreRemovedDirectories(ctx context.Context) error {
 		return err
 	}
 	return runByDepth(ctx, maps.Keys(prefixes), func(ctx context.Context, prefix *string) error {
-		if current, err := r.headCurrent(ctx, *prefix); err != nil || current.Version != "" {
+		if current, err := r.HeadCurrent(ctx, *prefix); err != nil || current.Version != "" {
 			return err
 		}
 		return r.restoreChangedDirectory(ctx, prefix)
@@ -81,7 +82,7 @@ func (r *restorer) restoreRemovedDirectories(ctx context.Context) error {
 
 // restoreReplacedMarker gives a directory the attributes of marker, unless its current marker has those permissions.
 func (r *restorer) restoreReplacedMarker(ctx context.Context, marker *bucket.Version, restored *RestoredKey) (isChanged bool, err error) {
-	current, err := r.headCurrent(ctx, marker.Key)
+	current, err := r.HeadCurrent(ctx, marker.Key)
 	if err != nil {
 		return false, err
 	}

@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
-// The shards store the report until a run has printed it. Each row is a partial RecoveryReport in JSON.
+// The shards store the report until a run has printed it. Each row is a partial Report in JSON.
 
 const (
 	backupRowPrefix = "backup "
@@ -23,7 +23,7 @@ const (
 	exportedRowName = "exported"
 )
 
-func makeReportRow(name string, part RecoveryReport) namespace.ReportRow {
+func makeReportRow(name string, part Report) namespace.ReportRow {
 	value, err := json.Marshal(part)
 	if err != nil {
 		panic(err)
@@ -32,11 +32,11 @@ func makeReportRow(name string, part RecoveryReport) namespace.ReportRow {
 }
 
 func makeExceptionRow(name string, save RecoveredSave) namespace.ReportRow {
-	return makeReportRow(name, RecoveryReport{Exceptions: []RecoveredSave{save}})
+	return makeReportRow(name, Report{Exceptions: []RecoveredSave{save}})
 }
 
-func newRecoveryReport() *RecoveryReport {
-	return &RecoveryReport{
+func newRecoveryReport() *Report {
+	return &Report{
 		Shards: []RecoveredShard{}, Exceptions: []RecoveredSave{}, UndeletedKeys: []UndeletedKey{},
 		DoubtfulChanges: []AuditedChange{}, DoubtfulClusterChanges: []AuditedClusterChange{},
 	}
@@ -44,7 +44,7 @@ func newRecoveryReport() *RecoveryReport {
 
 // listRecoveredShards returns the data shards of r.completeUntil.
 func (r *recovery) listRecoveredShards() (shards []RecoveredShard) {
-	for shard := statemachine.ShardID(1); int(shard) <= r.router.ShardCount(); shard++ {
+	for shard := statemachine.ShardID(1); int(shard) <= r.Router.ShardCount(); shard++ {
 		if nanoseconds, isBehind := r.completeUntil[shard]; isBehind {
 			shards = append(shards, makeRecoveredShard(shard, nanoseconds))
 		}
@@ -71,37 +71,37 @@ func (r *recovery) storeRootRows(ctx context.Context, rows ...namespace.ReportRo
 }
 
 // storeExportReport ends the exports. A shard keeps the time that an earlier run has stored, since it can have served again.
-func (r *recovery) storeExportReport(ctx context.Context, report, earlier *RecoveryReport) error {
+func (r *recovery) storeExportReport(ctx context.Context, report, earlier *Report) error {
 	var rows []namespace.ReportRow
 	for _, save := range report.Exceptions {
 		rows = append(rows, makeExceptionRow(fmt.Sprintf("save %q %q", save.Key, save.ConflictKey), save))
 	}
 	for _, key := range report.UndeletedKeys {
-		rows = append(rows, makeReportRow("undeleted "+key.Key, RecoveryReport{UndeletedKeys: []UndeletedKey{key}}))
+		rows = append(rows, makeReportRow("undeleted "+key.Key, Report{UndeletedKeys: []UndeletedKey{key}}))
 	}
 	for _, shard := range r.listRecoveredShards() {
 		if !slices.ContainsFunc(earlier.Shards, func(other RecoveredShard) bool { return other.Shard == shard.Shard }) {
-			rows = append(rows, makeReportRow(fmt.Sprint("shard ", shard.Shard), RecoveryReport{Shards: []RecoveredShard{shard}}))
+			rows = append(rows, makeReportRow(fmt.Sprint("shard ", shard.Shard), Report{Shards: []RecoveredShard{shard}}))
 		}
 	}
-	count := makeReportRow(fmt.Sprint("count ", r.counterFloor), RecoveryReport{ExportedCount: report.ExportedCount})
-	return r.storeRootRows(ctx, append(rows, count, makeReportRow(exportedRowName, RecoveryReport{}))...)
+	count := makeReportRow(fmt.Sprint("count ", r.counterFloor), Report{ExportedCount: report.ExportedCount})
+	return r.storeRootRows(ctx, append(rows, count, makeReportRow(exportedRowName, Report{}))...)
 }
 
 // storedReport is the union of the rows of all shards.
 type storedReport struct {
-	*RecoveryReport
+	*Report
 	isExported, hasSystemRow bool
 	// deletions has each row without its value.
 	deletions map[statemachine.ShardID][]namespace.ReportRow
 }
 
 func (r *recovery) readReport(ctx context.Context) (*storedReport, error) {
-	report := &storedReport{RecoveryReport: newRecoveryReport(), deletions: map[statemachine.ShardID][]namespace.ReportRow{}}
+	report := &storedReport{Report: newRecoveryReport(), deletions: map[statemachine.ShardID][]namespace.ReportRow{}}
 	var decodeErr error
 	err := r.callShards(ctx, recoveryRequest{Step: stepReadReport}, func(request *recoveryRequest, reply *recoveryReply) {
 		for _, row := range reply.Rows {
-			var part RecoveryReport
+			var part Report
 			decodeErr = cmp.Or(decodeErr, json.Unmarshal(row.Value, &part))
 			report.ExportedCount += part.ExportedCount
 			report.Shards = append(report.Shards, part.Shards...)

@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
@@ -63,7 +64,7 @@ func (p *exportPlan) storePermissions(ctx context.Context) error {
 func (s *Server) runPermissionOrders(ctx context.Context, caller shard.RecoveryCaller, orders []permissionOrder) (next []permissionOrder, err error) {
 	var mutex sync.Mutex
 	var files []unstoredPermissions
-	if err := runConcurrently(ctx, orders, func(ctx context.Context, order *permissionOrder) error {
+	if err := admin.RunConcurrently(ctx, orders, func(ctx context.Context, order *permissionOrder) error {
 		page, hasMarker, awaitsMarker := &bucketsync.EntrySummaries{}, false, false
 		if err := readUncleared(ctx, caller.Leader, func(view *statemachine.View) {
 			marker := namespace.LoadMarker(view, order.Directory)
@@ -92,7 +93,7 @@ func (s *Server) runPermissionOrders(ctx context.Context, caller shard.RecoveryC
 	}); err != nil {
 		return nil, err
 	}
-	return next, runConcurrently(ctx, files, func(ctx context.Context, file *unstoredPermissions) error {
+	return next, admin.RunConcurrently(ctx, files, func(ctx context.Context, file *unstoredPermissions) error {
 		return s.storeKeyPermissions(ctx, caller, file)
 	})
 }
@@ -143,7 +144,7 @@ func (s *Server) storeDirectoryPermissions(ctx context.Context, caller shard.Rec
 		return s.Syncer.StoreFirstRootPermissions(ctx, *order.Inherited)
 	}
 	// A marker would restore a directory whose keys have all been deleted or moved.
-	if page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: order.Prefix, Limit: 1}); err != nil && !isKeyRefused(err) {
+	if page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: order.Prefix, Limit: 1}); err != nil && !admin.IsKeyRefused(err) {
 		return err
 	} else if err == nil && len(page.Versions) == 0 && !page.IsTruncated {
 		return nil
@@ -190,14 +191,14 @@ func (s *Server) storeKeyPermissions(ctx context.Context, caller shard.RecoveryC
 	isOutdated, refusal := s.hasLaterPermissions(ctx, unstored.key, unstored.source)
 	if refusal == nil && !isOutdated && unstored.isUnverified {
 		version := &bucket.Version{Object: bucket.Object{ObjectRef: *unstored.source}}
-		var kept keptPermissions
-		kept, refusal = s.findKeptPermissions(ctx, version, protocol.SetPermissions)
-		(protocol.SetPermissions &^ kept.missing).Copy(&unstored.permissions, &kept.attributes)
+		var kept admin.KeptPermissions
+		kept, refusal = s.FindKeptPermissions(ctx, version, protocol.SetPermissions)
+		(protocol.SetPermissions &^ kept.Missing).Copy(&unstored.permissions, &kept.Attributes)
 	}
 	if refusal == nil && !isOutdated {
 		refusal = s.addPermissions(ctx, unstored.key, unstored.permissions)
 	}
-	if !isKeyRefused(refusal) {
+	if !admin.IsKeyRefused(refusal) {
 		return refusal
 	}
 	var annotations []namespace.Annotation
@@ -237,7 +238,7 @@ func (s *Server) hasLaterPermissions(ctx context.Context, key string, source *mo
 		if version.IsDeleteMarker {
 			break
 		}
-		if err := s.fetchMetadata(ctx, &version); ignoreKeyRefusal(err) != nil {
+		if err := s.FetchMetadata(ctx, &version); ignoreKeyRefusal(err) != nil {
 			return false, err
 		} else if version.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0 {
 			return true, nil
@@ -290,7 +291,7 @@ func (e *entryExporter) protectReplacement(ctx context.Context, source *namespac
 		return ignoreKeyRefusal(err)
 	}
 	permissions := source.Snapshot.Stat.Attributes.GetPermissions()
-	kept, _, err := e.findKeptAttributes(ctx, &bucket.Version{Object: *current})
+	kept, _, err := e.FindKeptAttributes(ctx, &bucket.Version{Object: *current})
 	if err = ignoreKeyRefusal(err); err != nil || kept != nil && !permissions.IsExposedBy(*kept) {
 		return err
 	}
@@ -306,7 +307,7 @@ func (e *entryExporter) protectReplacement(ctx context.Context, source *namespac
 
 // ignoreKeyRefusal also ignores a version that has expired.
 func ignoreKeyRefusal(err error) error {
-	if isKeyRefused(err) || status.Is(err, status.NotFound) {
+	if admin.IsKeyRefused(err) || status.Is(err, status.NotFound) {
 		return nil
 	}
 	return err

@@ -1,4 +1,4 @@
-package admin
+package restore
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
@@ -38,6 +39,14 @@ const restoreConcurrency = 128
 // restoreRetryDuration is how long a key is retried while the store throttles or does not answer.
 const restoreRetryDuration = 15 * time.Second
 
+// Server restores the pages of keys that Run requests.
+type Server struct{ *admin.Server }
+
+// Register adds the handler of s to its node.
+func (s *Server) Register() {
+	rpc.Handle(s.Node.Mux(), restoreMethod, admin.AllowedRoles, s.serveRestore)
+}
+
 func (s *Server) serveRestore(ctx context.Context, conn *rpc.Conn, request *restoreRequest) (*restoreReply, error) {
 	ctx = bucket.WithPermissionRecords(ctx)
 	r := &restorer{Server: s, request: request, operator: conn.Identity().Name}
@@ -59,11 +68,11 @@ func (s *Server) serveRestore(ctx context.Context, conn *rpc.Conn, request *rest
 		err = r.restoreDirectories(ctx, versions)
 	}
 	if err == nil {
-		err = runConcurrently(ctx, changedPrefixes, r.restoreChangedDirectory)
+		err = admin.RunConcurrently(ctx, changedPrefixes, r.restoreChangedDirectory)
 	}
 	if err == nil {
 		files := slices.DeleteFunc(versions, func(version bucket.Version) bool { return strings.HasSuffix(version.Key, "/") })
-		err = runWithLimit(ctx, files, restoreConcurrency, r.restoreSelected)
+		err = admin.RunWithLimit(ctx, files, restoreConcurrency, r.restoreSelected)
 	}
 	slices.SortFunc(r.reply.Keys, func(left, right RestoredKey) int { return strings.Compare(left.Key, right.Key) })
 	return &r.reply, err
@@ -145,7 +154,7 @@ func (r *restorer) isRestored(ctx context.Context, history []bucket.Version) (bo
 	if len(history) == 1 || current.IsDeleteMarker {
 		return len(history) == 1, nil
 	}
-	if err := r.fetchMetadata(ctx, &current); err != nil || current.Refusal != nil {
+	if err := r.FetchMetadata(ctx, &current); err != nil || current.Refusal != nil {
 		return false, err
 	}
 	return r.Syncer.IsOwnWrite(ctx, &current.Object, makeRestoreNonce(version.Version, history[1].Version), version.Size)

@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"cmp"
@@ -40,7 +40,7 @@ type exportPlan struct {
 	// isFinal has the keys that this run neither writes again nor deletes.
 	isFinal map[string]bool
 	backups []backup
-	report  RecoveryReport
+	report  Report
 	// exported has the versions with the bytes of saves and moved files, by the shards of their keys.
 	exported map[statemachine.ShardID][]model.ObjectRef
 }
@@ -110,7 +110,7 @@ func (p *exportPlan) exportSaves(ctx context.Context) error {
 }
 
 func (r *recovery) getKeyShard(key string) statemachine.ShardID {
-	return keytable.GetShard(key, r.router.ShardCount())
+	return keytable.GetShard(key, r.Router.ShardCount())
 }
 
 func (p *exportPlan) addKeys(_ *recoveryRequest, reply *recoveryReply) {

@@ -1,11 +1,13 @@
-package admin
+package recovery
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -15,14 +17,14 @@ import (
 // revocationPrefix has an empty object for each revoked serial, which outlives a majority of the system shard.
 const revocationPrefix = bucket.ReservedPrefix + "revoked/"
 
-// StoreRevocations records serials in the bucket, so that Recover revokes them again.
-func (c *Client) StoreRevocations(ctx context.Context, serials []string) error {
+// StoreRevocations records serials in the bucket, so that Run revokes them again.
+func StoreRevocations(ctx context.Context, c *admin.Client, serials []string) error {
 	request := recoveryRequest{Shard: model.RootDirectory.Home(), Step: stepStoreRevocations, Keys: serials}
 	return (&recovery{Client: c}).callShard(ctx, request, nil)
 }
 
 func (s *Server) storeRevocations(ctx context.Context, serials []string) error {
-	return runConcurrently(ctx, serials, func(ctx context.Context, serial *string) error {
+	return admin.RunConcurrently(ctx, serials, func(ctx context.Context, serial *string) error {
 		_, err := s.Bucket.Put(ctx, revocationPrefix+*serial, nil, bucket.Condition{})
 		return engine.IgnoreStale(err)
 	})
@@ -51,13 +53,26 @@ func (r *recovery) repeatRevocations(ctx context.Context) error {
 		return err
 	}
 	for _, serial := range serials {
-		if serial == "" || r.router.Topology().IsRevoked(serial) {
+		if serial == "" || r.Router.Topology().IsRevoked(serial) {
 			continue
 		}
-		_, err := enrollment.Revoke.Call(ctx, r.caller, statemachine.SystemShard, &enrollment.RevokeRequest{Serial: serial})
+		_, err := enrollment.Revoke.Call(ctx, r.Caller, statemachine.SystemShard, &enrollment.RevokeRequest{Serial: serial})
 		if err != nil && !status.Is(err, status.InvalidArgument) {
 			return err
 		}
+	}
+	return nil
+}
+
+// RepeatEarlierRevocations precedes a transfer of ownership, because the certificates that an earlier site has revoked
+// are valid at a later one.
+func RepeatEarlierRevocations(ctx context.Context, c *admin.Client) error {
+	if c.Router.Topology().Site == 0 {
+		return nil
+	}
+	err := (&recovery{Client: c}).repeatRevocations(ctx)
+	if err != nil {
+		return fmt.Errorf("repeat the revocations of the earlier site: %w", err)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -66,8 +67,8 @@ func (s *Server) readPointers(ctx context.Context, cursor []byte) (versions []mo
 	for _, name := range names {
 		versions = append(versions, model.ObjectRef{Key: bucket.PointerPrefix + name})
 	}
-	err = runConcurrently(ctx, versions, func(ctx context.Context, version *model.ObjectRef) (err error) {
-		if *version, err = s.Bucket.ReadPointer(ctx, version.Key); status.Is(err, status.NotFound) || isKeyRefused(err) {
+	err = admin.RunConcurrently(ctx, versions, func(ctx context.Context, version *model.ObjectRef) (err error) {
+		if *version, err = s.Bucket.ReadPointer(ctx, version.Key); status.Is(err, status.NotFound) || admin.IsKeyRefused(err) {
 			return nil
 		}
 		return err
@@ -89,7 +90,7 @@ func (s *Server) keepDisplacedVersion(ctx context.Context, caller shard.Recovery
 }
 
 func (s *Server) keepDisplacedVersions(ctx context.Context, caller shard.RecoveryCaller, versions []model.ObjectRef) error {
-	return runConcurrently(ctx, versions, func(ctx context.Context, version *model.ObjectRef) error {
+	return admin.RunConcurrently(ctx, versions, func(ctx context.Context, version *model.ObjectRef) error {
 		action := "copy of version " + string(version.Version) + ", whose rename is missing"
 		return reportRefusal(ctx, caller, "displaced "+string(version.Version), version.Key, action, s.keepDisplacedVersion(ctx, caller, version))
 	})

@@ -1,4 +1,4 @@
-package admin
+package recovery
 
 import (
 	"context"
@@ -74,7 +74,7 @@ func (s *Server) CheckRemoval(ctx context.Context) error {
 // stopLostGateways includes those of an interrupted run.
 func (r *recovery) stopLostGateways(ctx context.Context) error {
 	request := recoveryRequest{Shard: model.RootDirectory.Home(), Step: stepAnnounceRemovals}
-	for _, member := range r.router.Topology().Members {
+	for _, member := range r.Router.Topology().Members {
 		if member.State == membership.StateRemoved {
 			request.Removed = append(request.Removed, member.ID)
 		}
