@@ -7,18 +7,20 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/admintest"
 )
 
 func TestEveryCommandAcceptsPathsInsideAMount(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, smallCluster)
+	f := admintest.StartFixture(t, admintest.SmallCluster)
 	link := filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(filepath.Join(f.Hosts[0].MountPath, "linked"), link))
 	for directory, prefix := range map[string]string{"absolute": f.Hosts[0].MountPath + "/absolute/", "relative": "./", "linked": link + "/"} {
 		runCommand := func(arguments ...string) string {
-			return f.runScript(0, `cd "$1"; "${@:2}"`, slices.Concat([]string{directory, f.Config.Binary}, arguments, []string{"--cluster", f.InfoPath()})...)
+			return f.RunScript(0, `cd "$1"; "${@:2}"`, slices.Concat([]string{directory, f.Config.Binary}, arguments, []string{"--cluster", f.InfoPath()})...)
 		}
-		conflictCopy := f.createConflict(directory + "/x").Path
+		conflictCopy := f.CreateConflict(directory + "/x").Path
 		runCommand("sync", prefix)
 		runCommand("import", prefix)
 		require.Regexp(t, directory+`/x\nState: +synchronized`, runCommand("status", prefix+"x"))
@@ -29,7 +31,7 @@ func TestEveryCommandAcceptsPathsInsideAMount(t *testing.T) {
 		require.Contains(t, runCommand("conflicts", "show", prefix+filepath.Base(conflictCopy)), conflictCopy)
 		require.Contains(t, runCommand("conflicts", "resolve", prefix+filepath.Base(conflictCopy), "--keep", "current"), "Deleted")
 		require.NotContains(t, runCommand("conflicts", "list", prefix), conflictCopy)
-		finishHolder := f.holdLock(0, directory+"/x", saveLockedFile)
+		finishHolder := f.HoldLock(0, directory+"/x", admintest.SaveLockedFile)
 		require.Equal(t, "Fenced host h0.", runCommand("locks", "break", prefix+"x"))
 		require.Error(t, finishHolder())
 	}
@@ -37,14 +39,14 @@ func TestEveryCommandAcceptsPathsInsideAMount(t *testing.T) {
 
 func TestMistypedDirectoryAndHostCertificateAreErrors(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, smallCluster)
+	f := admintest.StartFixture(t, admintest.SmallCluster)
 	t.Run("mistyped directory", func(t *testing.T) {
-		_, err := f.runCommand("conflicts", "list", "mistyped")
+		_, err := f.RunCommand("conflicts", "list", "mistyped")
 		require.ErrorContains(t, err, `"mistyped" exists on neither side`)
 	})
 	t.Run("host certificate", func(t *testing.T) {
 		arguments := f.Hosts[0].Args
-		_, err := f.runProgram(f.Config.Binary, "status", "--gateways", f.Gateways[0].Address, "--tls-dir", arguments[slices.Index(arguments, "--tls-dir")+1])
+		_, err := f.RunProgram(f.Config.Binary, "status", "--gateways", f.Gateways[0].Address, "--tls-dir", arguments[slices.Index(arguments, "--tls-dir")+1])
 		require.ErrorContains(t, err, "permission denied: this command needs an admin or gateway certificate")
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/testing/admintest"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
@@ -24,28 +25,28 @@ const (
 
 // browserTab is a page in Chromium.
 type browserTab struct {
-	*fixture
+	*admintest.Fixture
 	ctx context.Context
 }
 
-func (f *fixture) openTab(url string) *browserTab {
+func openTab(f *admintest.Fixture, url string) *browserTab {
 	browser, err := exec.LookPath("chromium")
-	require.NoError(f.t, err, "this test needs the chromium package")
-	ctx, stopBrowser := chromedp.NewExecAllocator(f.t.Context(), append(chromedp.DefaultExecAllocatorOptions[:],
+	require.NoError(f.T, err, "this test needs the chromium package")
+	ctx, stopBrowser := chromedp.NewExecAllocator(f.T.Context(), append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(browser), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))...)
-	f.t.Cleanup(stopBrowser)
+	f.T.Cleanup(stopBrowser)
 	ctx, closeTab := chromedp.NewContext(ctx)
-	f.t.Cleanup(closeTab)
+	f.T.Cleanup(closeTab)
 	tab := &browserTab{f, ctx}
 	tab.runActions(chromedp.Navigate(url))
 	return tab
 }
 
 func (b *browserTab) runActions(actions ...chromedp.Action[chromedp.Void]) {
-	b.t.Helper()
-	require.NoError(b.t, chromedp.Do(b.ctx, actions...))
+	b.T.Helper()
+	require.NoError(b.T, chromedp.Do(b.ctx, actions...))
 }
 
 func (b *browserTab) evaluateScript(expression string) string {
@@ -58,32 +59,32 @@ func (b *browserTab) evaluateScript(expression string) string {
 
 // waitForContent waits until the visible text of the element with id matches pattern.
 func (b *browserTab) waitForContent(id, pattern string) {
-	b.t.Helper()
-	b.waitForText(pattern, func() string {
+	b.T.Helper()
+	b.WaitForText(pattern, func() string {
 		return b.evaluateScript(fmt.Sprintf("document.getElementById(%q)?.checkVisibility() && document.getElementById(%[1]q).innerText", id))
 	})
 }
 
 // requireLayout checks that nothing is off screen, on a phone and on a desktop.
 func (b *browserTab) requireLayout(stateName string) {
-	b.t.Helper()
+	b.T.Helper()
 	for _, width := range []int64{phoneWidth, desktopWidth} {
 		b.runActions(chromedp.EmulateViewport(width, 800))
-		require.Empty(b.t, b.evaluateScript(`[...document.querySelectorAll("html, section")].filter(part => part.scrollWidth > part.clientWidth).map(part => part.outerHTML)`))
+		require.Empty(b.T, b.evaluateScript(`[...document.querySelectorAll("html, section")].filter(part => part.scrollWidth > part.clientWidth).map(part => part.outerHTML)`))
 		if directory := os.Getenv(screenshotVariable); directory != "" {
 			image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-			require.NoError(b.t, err)
-			require.NoError(b.t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%d.png", stateName, width)), image, 0o644))
+			require.NoError(b.T, err)
+			require.NoError(b.T, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%d.png", stateName, width)), image, 0o644))
 		}
 	}
 }
 
 func TestPageFollowsTheClusterAndShowsLostContact(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 2})
-	f.createConflict("claims/2027/north/settlement-letter.pdf")
-	stopLoad := f.startLoad()
-	tab := f.openTab("http://" + f.Gateways[0].HTTPAddress)
+	f := admintest.StartFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 2})
+	f.CreateConflict("claims/2027/north/settlement-letter.pdf")
+	stopLoad := startLoad(f)
+	tab := openTab(f, "http://"+f.Gateways[0].HTTPAddress)
 	tab.evaluateScript(`window.marker = "first load"`)
 	tab.waitForContent("summary", "(?s)Serving: yes.*In sync: yes")
 	tab.waitForContent("locks", `Waiting[^\n]*\nclaims/sequence.lock\s+h0\s+1\s+h1\s`)
@@ -93,7 +94,7 @@ func TestPageFollowsTheClusterAndShowsLostContact(t *testing.T) {
 	getCallsLine := func() string {
 		return tab.evaluateScript(`document.querySelector("#throughput path.line2").getAttribute("d")`)
 	}
-	f.waitForText("(L.*){3}", getCallsLine)
+	f.WaitForText("(L.*){3}", getCallsLine)
 	tab.waitForContent("header", `healthy\s+Updated [-\d]+ [:\d]+ UTC by gateway 1`)
 	tab.requireLayout("healthy")
 
@@ -134,16 +135,16 @@ func TestPageFollowsTheClusterAndShowsLostContact(t *testing.T) {
 
 func TestPageShowsNamesAsTextAndACommandThatResolvesTheConflict(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, smallCluster)
-	tab := f.openTab("http://" + f.Gateways[0].HTTPAddress)
+	f := admintest.StartFixture(t, admintest.SmallCluster)
+	tab := openTab(f, "http://"+f.Gateways[0].HTTPAddress)
 	const path = `claims/<b>it's $HOME & "quoted".pdf`
-	f.createConflict(path)
-	f.holdLock(0, "claims/<i>"+strings.Repeat("long", 50), "true")
+	f.CreateConflict(path)
+	f.HoldLock(0, "claims/<i>"+strings.Repeat("long", 50), "true")
 	tab.waitForContent("conflicts", "\n"+regexp.QuoteMeta(path)+"\n")
 	tab.waitForContent("locks", `claims/<i>(long)+\s+h0`)
 	tab.requireLayout("names")
 
 	command := tab.evaluateScript(`document.querySelector("#conflicts code").innerText`)
-	f.runScript(0, `binary=$1 cluster=$2; duplexfs() { "$binary" "$@" --cluster "$cluster"; }; cd claims; `+command, f.Config.Binary, f.InfoPath())
+	f.RunScript(0, `binary=$1 cluster=$2; duplexfs() { "$binary" "$@" --cluster "$cluster"; }; cd claims; `+command, f.Config.Binary, f.InfoPath())
 	tab.waitForContent("conflicts", "None")
 }

@@ -15,21 +15,22 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/testing/admintest"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 // startLoad makes host 0 hold 25 idle locks and claims/sequence.lock. Host 1 waits for the latter, and
 // keeps saving files in claims/intake.
-func (f *fixture) startLoad() (stop func()) {
-	f.runScript(0, "mkdir -p claims/intake claims/idle")
+func startLoad(f *admintest.Fixture) (stop func()) {
+	f.RunScript(0, "mkdir -p claims/intake claims/idle")
 	for index := range 25 {
 		file, err := os.Create(filepath.Join(f.Hosts[0].MountPath, "claims/idle", strconv.Itoa(index)+".lock"))
-		require.NoError(f.t, err)
-		f.t.Cleanup(func() { file.Close() })
-		require.NoError(f.t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
+		require.NoError(f.T, err)
+		f.T.Cleanup(func() { file.Close() })
+		require.NoError(f.T, syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
 	}
-	f.holdLock(0, "claims/sequence.lock", "true")
-	ctx, cancel := context.WithCancel(f.t.Context())
+	f.HoldLock(0, "claims/sequence.lock", "true")
+	ctx, cancel := context.WithCancel(f.T.Context())
 	var tasks sync.WaitGroup
 	directory := filepath.Join(f.Hosts[1].MountPath, "claims")
 	tasks.Go(func() { _ = exec.CommandContext(ctx, "flock", filepath.Join(directory, "sequence.lock"), "true").Run() })
@@ -42,21 +43,21 @@ func (f *fixture) startLoad() (stop func()) {
 		cancel()
 		tasks.Wait()
 	}
-	f.t.Cleanup(stop)
+	f.T.Cleanup(stop)
 	return stop
 }
 
 func TestTopRanksHostsDirectoriesAndContendedLocks(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, devcluster.Config{Gateways: 2, Stores: 1, Hosts: 2})
-	f.startLoad()
-	f.waitForText(`(?s)HOST\n[\d.]+ +h1\n.*DIRECTORY\n[\d.]+ +claims/intake/\n.*LOCKED FILE\n[\d.]+ +1 +h0 +claims/sequence.lock\n`, func() string {
-		output, _ := f.runCommand("top")
+	f := admintest.StartFixture(t, devcluster.Config{Gateways: 2, Stores: 1, Hosts: 2})
+	startLoad(f)
+	f.WaitForText(`(?s)HOST\n[\d.]+ +h1\n.*DIRECTORY\n[\d.]+ +claims/intake/\n.*LOCKED FILE\n[\d.]+ +1 +h0 +claims/sequence.lock\n`, func() string {
+		output, _ := f.RunCommand("top")
 		return output
 	})
-	load := getReport[admin.Load](f, "top", "--limit", "2")
+	load := admintest.GetReport[admin.Load](f, "top", "--limit", "2")
 	require.Len(t, load.Locks, 2)
 	require.Equal(t, 26, load.LockCount)
-	require.Equal(t, "claims/sequence.lock", getReport[[]admin.Lock](f, "locks", "list")[0].Path)
-	f.requireCommandError("--limit 0 is not between", "top", "--limit", "0")
+	require.Equal(t, "claims/sequence.lock", admintest.GetReport[[]admin.Lock](f, "locks", "list")[0].Path)
+	f.RequireCommandError("--limit 0 is not between", "top", "--limit", "0")
 }

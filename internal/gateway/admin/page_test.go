@@ -12,45 +12,47 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/admintest"
 )
 
-func (f *fixture) fetchPath(path string, prepare func(*http.Request)) (httpStatus int, body string) {
-	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, "http://"+f.Gateways[0].HTTPAddress+path, nil)
-	require.NoError(f.t, err)
+func fetchPath(f *admintest.Fixture, path string, prepare func(*http.Request)) (httpStatus int, body string) {
+	request, err := http.NewRequestWithContext(f.T.Context(), http.MethodGet, "http://"+f.Gateways[0].HTTPAddress+path, nil)
+	require.NoError(f.T, err)
 	if request.Close = true; prepare != nil {
 		prepare(request)
 	}
 	response, err := http.DefaultClient.Do(request)
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	return response.StatusCode, string(content)
 }
 
-func (f *fixture) requireHTTPStatus(expected int, prepare func(*http.Request), paths ...string) {
-	f.t.Helper()
+func requireHTTPStatus(f *admintest.Fixture, expected int, prepare func(*http.Request), paths ...string) {
+	f.T.Helper()
 	for _, path := range paths {
-		actual, body := f.fetchPath(path, prepare)
-		require.Equal(f.t, expected, actual, "%s: %s", path, body)
+		actual, body := fetchPath(f, path, prepare)
+		require.Equal(f.T, expected, actual, "%s: %s", path, body)
 	}
 }
 
 func TestAlertsAndDashboardUseExistingMetrics(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, smallCluster)
-	f.createConflict("x") // the counter of conflicts appears with its first label
+	f := admintest.StartFixture(t, admintest.SmallCluster)
+	f.CreateConflict("x") // the counter of conflicts appears with its first label
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	require.NoError(t, err)
 	dashboard, err := os.ReadFile("../../../deploy/grafana/dashboard.json")
 	require.NoError(t, err)
 	require.True(t, json.Valid(dashboard))
-	_, metrics := f.fetchPath("/metrics", nil)
+	_, metrics := fetchPath(f, "/metrics", nil)
 	queries := regexp.MustCompile(`_seconds_(count|bucket)\b`).ReplaceAllString(string(dashboard), "_seconds")
 	names := regexp.MustCompile(`duplexfs_\w+`).FindAllString(string(rules)+queries, -1)
 	require.NotEmpty(t, names)
 	// These have a series only after the first error.
-	definitions, err := f.runProgram("grep", "-rhoE", `Name: +"duplexfs_\w+_errors_total"`, "../mountserver", "../bucket")
+	definitions, err := f.RunProgram("grep", "-rhoE", `Name: +"duplexfs_\w+_errors_total"`, "../mountserver", "../bucket")
 	require.NoError(t, err)
 	for _, name := range names {
 		if strings.Contains(definitions, `"`+name+`"`) {
@@ -62,9 +64,9 @@ func TestAlertsAndDashboardUseExistingMetrics(t *testing.T) {
 
 func TestEndpointNeedsTokenOffLoopback(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, smallCluster)
-	f.requireHTTPStatus(http.StatusOK, nil, "/", "/metrics", "/healthz")
-	f.requireHTTPStatus(http.StatusForbidden, func(request *http.Request) { request.Host = "site.test" }, "/", "/metrics")
+	f := admintest.StartFixture(t, admintest.SmallCluster)
+	requireHTTPStatus(f, http.StatusOK, nil, "/", "/metrics", "/healthz")
+	requireHTTPStatus(f, http.StatusForbidden, func(request *http.Request) { request.Host = "site.test" }, "/", "/metrics")
 
 	gateway := f.Gateways[0]
 	gateway.Stop()
@@ -78,15 +80,15 @@ func TestEndpointNeedsTokenOffLoopback(t *testing.T) {
 	require.NoError(t, os.WriteFile(tokenFile, []byte(token+"\n"), 0o600))
 	gateway.Args = append(arguments, "--http-token-file", tokenFile)
 	require.NoError(t, gateway.Restart(t.Context()))
-	f.requireHTTPStatus(http.StatusOK, nil, "/healthz")
+	requireHTTPStatus(f, http.StatusOK, nil, "/healthz")
 	require.Eventually(t, func() bool {
-		httpStatus, _ := f.fetchPath("/readyz", nil)
+		httpStatus, _ := fetchPath(f, "/readyz", nil)
 		return httpStatus == http.StatusOK
-	}, conditionTimeout, 100*time.Millisecond)
-	f.requireHTTPStatus(http.StatusUnauthorized, nil, "/", "/metrics")
-	f.requireHTTPStatus(http.StatusUnauthorized, func(request *http.Request) { request.SetBasicAuth("", "wrong") }, "/")
-	f.requireHTTPStatus(http.StatusOK, func(request *http.Request) { request.Header.Set("Authorization", "Bearer "+token) }, "/metrics")
-	tab := f.openTab("http://operator:" + token + "@" + gateway.HTTPAddress)
-	f.holdLock(0, "later", "true")
+	}, admintest.ConditionTimeout, 100*time.Millisecond)
+	requireHTTPStatus(f, http.StatusUnauthorized, nil, "/", "/metrics")
+	requireHTTPStatus(f, http.StatusUnauthorized, func(request *http.Request) { request.SetBasicAuth("", "wrong") }, "/")
+	requireHTTPStatus(f, http.StatusOK, func(request *http.Request) { request.Header.Set("Authorization", "Bearer "+token) }, "/metrics")
+	tab := openTab(f, "http://operator:"+token+"@"+gateway.HTTPAddress)
+	f.HoldLock(0, "later", "true")
 	tab.waitForContent("locks", "later")
 }

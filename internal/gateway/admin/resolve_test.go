@@ -10,20 +10,21 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/admintest"
 )
 
 func TestResolveDiscardsNoSaveThatTheBucketLacks(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, smallCluster)
+	f := admintest.StartFixture(t, admintest.SmallCluster)
 	for _, keep := range []string{"copy", "current"} {
-		conflict := f.createConflict(keep + "/doc")
+		conflict := f.CreateConflict(keep + "/doc")
 		discarded := map[string]string{"copy": conflict.OriginalPath, "current": conflict.Path}[keep]
-		f.setStoreFaults(control.Faults{Latency: 50 * time.Millisecond})
+		f.SetStoreFaults(control.Faults{Latency: 50 * time.Millisecond})
 		file, err := os.OpenFile(f.Hosts[0].MountPath+"/"+discarded, os.O_WRONLY|os.O_APPEND|os.O_SYNC, 0)
 		require.NoError(t, err)
 		result := make(chan error, 1)
 		go func() {
-			_, err := f.runCommand("conflicts", "resolve", conflict.Path, "--keep", keep)
+			_, err := f.RunCommand("conflicts", "resolve", conflict.Path, "--keep", keep)
 			result <- err
 		}()
 		var namedSize int64 // the size of the last save that had the name
@@ -37,10 +38,10 @@ func TestResolveDiscardsNoSaveThatTheBucketLacks(t *testing.T) {
 		require.NoError(t, file.Close())
 		if err := <-result; err != nil {
 			require.ErrorContains(t, err, "keeps changing the file")
-			f.requireCommand("conflicts", "resolve", conflict.Path, "--keep", keep)
+			f.RequireCommand("conflicts", "resolve", conflict.Path, "--keep", keep)
 		}
 		var sizes []int64
-		for _, version := range getReport[admin.History](f, "history", discarded).Versions {
+		for _, version := range admintest.GetReport[admin.History](f, "history", discarded).Versions {
 			sizes = append(sizes, int64(version.Size))
 		}
 		require.Contains(t, sizes, namedSize)
@@ -49,7 +50,7 @@ func TestResolveDiscardsNoSaveThatTheBucketLacks(t *testing.T) {
 
 func TestKeepBothReplacesTheLastConflictMark(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, smallCluster)
-	resolution := getReport[admin.Resolution](f, "conflicts", "resolve", f.createConflict("a.conflict-of-interest.txt").Path, "--keep", "both")
+	f := admintest.StartFixture(t, admintest.SmallCluster)
+	resolution := admintest.GetReport[admin.Resolution](f, "conflicts", "resolve", f.CreateConflict("a.conflict-of-interest.txt").Path, "--keep", "both")
 	require.True(t, strings.HasPrefix(resolution.Path, "a.conflict-of-interest.kept-"), resolution.Path)
 }

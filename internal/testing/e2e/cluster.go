@@ -57,6 +57,12 @@ func SkipOnExternalStore(t *testing.T) {
 	}
 }
 
+// RunInParallel is t.Parallel for a test that uses a cluster. All packages share one limit on such tests.
+func RunInParallel(t *testing.T) {
+	t.Parallel()
+	devclustertest.AcquireSlot(t)
+}
+
 // UseSharedCluster gives a parallel test its own directory on the cluster that all tests without
 // process faults share.
 func UseSharedCluster(t *testing.T) *Fixture {

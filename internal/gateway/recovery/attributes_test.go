@@ -1,4 +1,4 @@
-package admin_test
+package recovery_test
 
 import (
 	"path/filepath"
@@ -7,15 +7,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"duplexfs.dev/duplexfs/internal/testing/admintest"
 )
 
 func TestHostSeesNoFileWithoutItsExtendedAttributesDuringARecovery(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, threeGateways)
+	f := admintest.StartFixture(t, threeGateways)
 	file := filepath.Join(f.Hosts[0].MountPath, "doc")
-	f.runScript(0, "echo body >doc")
+	f.RunScript(0, "echo body >doc")
 	require.NoError(t, unix.Setxattr(file, "user.kept", []byte("value"), 0))
-	f.interruptRecoveryBeforeAnnotations()
+	interruptRecoveryBeforeAnnotations(f)
 
 	firstResult := make(chan error, 1)
 	go func() {
@@ -30,6 +32,6 @@ func TestHostSeesNoFileWithoutItsExtendedAttributesDuringARecovery(t *testing.T)
 		require.Fail(t, "the host has reached the file before the end of the recovery", "getxattr: %v", err)
 	case <-time.After(5 * time.Second):
 	}
-	f.requireCommand("recover")
+	f.RequireCommand("recover")
 	require.NoError(t, <-firstResult)
 }

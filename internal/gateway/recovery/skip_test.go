@@ -1,4 +1,4 @@
-package admin_test
+package recovery_test
 
 import (
 	"testing"
@@ -7,17 +7,18 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/admintest"
 )
 
 func TestRecoverySkipsAThrottledKeyAndKeepsItsSave(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, threeGateways)
+	f := admintest.StartFixture(t, threeGateways)
 	rule := control.Rule{Action: control.Throttle, Operations: []string{"PutObject"}, KeySuffix: "throttled"}
-	f.setStoreFaults(control.Faults{Rules: []control.Rule{rule}})
-	f.runScript(0, "echo save >throttled")
-	f.loseMajority()
-	report := getReport[recovery.Report](f, "recover", "--lost", "2,3", "--skip", "throttled")
+	f.SetStoreFaults(control.Faults{Rules: []control.Rule{rule}})
+	f.RunScript(0, "echo save >throttled")
+	loseMajority(f)
+	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3", "--skip", "throttled")
 	require.Len(t, report.Exceptions, 1)
 	require.Contains(t, report.Exceptions[0].RefusalCause, "--skip")
-	require.Equal(t, "save", f.runScript(0, `cat "$1"`, report.Exceptions[0].ConflictKey))
+	require.Equal(t, "save", f.RunScript(0, `cat "$1"`, report.Exceptions[0].ConflictKey))
 }

@@ -1,4 +1,4 @@
-package admin_test
+package recovery_test
 
 import (
 	"bytes"

@@ -1,4 +1,4 @@
-package admin_test
+package recovery_test
 
 import (
 	"cmp"
@@ -23,6 +23,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/admintest"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
@@ -91,11 +92,11 @@ func (w *documentWorker) runOperation() error {
 }
 
 // createDocuments returns once the bucket has the documents of all workers.
-func (f *fixture) createDocuments() (workers []*documentWorker) {
+func createDocuments(f *admintest.Fixture) (workers []*documentWorker) {
 	seed := cmp.Or(*recoverySeed, rand.Uint64())
-	f.t.Logf("-recovery-seed %d", seed)
+	f.T.Logf("-recovery-seed %d", seed)
 	// After the rename, the entries and the key records of a directory are on different shards.
-	f.runScript(0, fmt.Sprintf("mkdir -p incoming/{0..%d}/{a,b,c}/{0,1}; mv incoming t", workerCount-1))
+	f.RunScript(0, fmt.Sprintf("mkdir -p incoming/{0..%d}/{a,b,c}/{0,1}; mv incoming t", workerCount-1))
 	var group errgroup.Group
 	for index := range workerCount {
 		worker := &documentWorker{
@@ -109,16 +110,16 @@ func (f *fixture) createDocuments() (workers []*documentWorker) {
 			return err
 		})
 	}
-	require.NoError(f.t, group.Wait())
-	f.requireCommand("sync", "/")
+	require.NoError(f.T, group.Wait())
+	f.RequireCommand("sync", "/")
 	return workers
 }
 
 func TestRandomChangesOfACurrentSurvivorAreRecoveredExactly(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
-	workers := f.createDocuments()
-	f.denyExports("t/")
+	f := admintest.StartFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	workers := createDocuments(f)
+	f.DenyExports("t/")
 	var group errgroup.Group
 	for _, worker := range workers {
 		group.Go(func() (err error) {
@@ -129,26 +130,26 @@ func TestRandomChangesOfACurrentSurvivorAreRecoveredExactly(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	f.loseMajority()
-	f.setStoreFaults(control.Faults{})
+	loseMajority(f)
+	f.SetStoreFaults(control.Faults{})
 
-	report := getReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
 	expected := map[string]string{}
 	for _, worker := range workers {
 		maps.Copy(expected, worker.bodies)
 	}
 	assert.Empty(t, report.Exceptions)
 	assert.Empty(t, report.UndeletedKeys)
-	require.Equal(t, expected, f.readObjects(""))
+	require.Equal(t, expected, readObjects(f, ""))
 }
 
 // readLatestRevisions returns the highest revision of each document that a current object has.
-func (f *fixture) readLatestRevisions() map[int]int {
+func readLatestRevisions(f *admintest.Fixture) map[int]int {
 	revisions := map[int]int{}
-	for key, body := range f.readObjects("") {
+	for key, body := range readObjects(f, "") {
 		if body != "" { // a temporary file whose writer failed
 			document, revision, err := parseDocument(body)
-			require.NoError(f.t, err, key)
+			require.NoError(f.T, err, key)
 			revisions[document] = max(revisions[document], revision)
 		}
 	}
@@ -177,11 +178,11 @@ func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, devcluster.Config{Gateways: testCase.gatewayCount, Stores: 1, Hosts: 1, GatewayArgs: []string{"--replicas", "3"}})
+			f := admintest.StartFixture(t, devcluster.Config{Gateways: testCase.gatewayCount, Stores: 1, Hosts: 1, GatewayArgs: []string{"--replicas", "3"}})
 			ctx, stopWorkers := context.WithCancel(t.Context())
 			var group sync.WaitGroup
 			var operationCount atomic.Int64
-			for _, worker := range f.createDocuments() {
+			for _, worker := range createDocuments(f) {
 				group.Go(func() {
 					for ctx.Err() == nil && worker.runOperation() == nil {
 						operationCount.Add(1)
@@ -190,7 +191,7 @@ func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) 
 			}
 			waitForOperations := func() {
 				limit := operationCount.Load() + 400
-				require.Eventually(t, func() bool { return operationCount.Load() > limit }, conditionTimeout, time.Millisecond)
+				require.Eventually(t, func() bool { return operationCount.Load() > limit }, admintest.ConditionTimeout, time.Millisecond)
 			}
 			if waitForOperations(); testCase.isOutdated {
 				f.Gateways[0].Kill()
@@ -205,18 +206,18 @@ func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) 
 			if testCase.isOutdated {
 				require.NoError(t, f.Gateways[0].Restart(t.Context()))
 			}
-			f.denyExports("t/") // shards that keep their majority would change the bucket while it is read
-			f.waitForStatusText("shards without a leader")
-			beforeRecovery := f.readLatestRevisions()
+			f.DenyExports("t/") // shards that keep their majority would change the bucket while it is read
+			f.WaitForStatusText("shards without a leader")
+			beforeRecovery := readLatestRevisions(f)
 			// Shards that keep their majority export until they are suspended. This run suspends them, and fails at its first write.
-			f.denyExports(".duplexfs/removed/")
-			f.requireCommandError("run duplexfs recover again", "recover", "--lost", testCase.lost)
-			atSuspension := f.readLatestRevisions()
-			f.setStoreFaults(control.Faults{})
+			f.DenyExports(".duplexfs/removed/")
+			f.RequireCommandError("run duplexfs recover again", "recover", "--lost", testCase.lost)
+			atSuspension := readLatestRevisions(f)
+			f.SetStoreFaults(control.Faults{})
 
-			report := getReport[recovery.Report](f, "recover", "--lost", testCase.lost)
+			report := admintest.GetReport[recovery.Report](f, "recover", "--lost", testCase.lost)
 			t.Logf("documents in the bucket: %d, exported: %d, exceptions: %d, undeleted: %d", len(atSuspension), report.ExportedCount, len(report.Exceptions), len(report.UndeletedKeys))
-			after := f.readLatestRevisions()
+			after := readLatestRevisions(f)
 			assert.NoError(t, findLostRevisions(atSuspension, after))
 			assert.NoError(t, findLostRevisions(beforeRecovery, after))
 			t.Logf("documents after the recovery: %d", len(after))

@@ -1,10 +1,11 @@
-package admin_test
+package restore_test
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/testing/admintest"
 	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
@@ -13,13 +14,13 @@ func TestRestoreSkipsOnlyAnUploadThatWasNeverCurrent(t *testing.T) {
 	for expected, isBuried := range map[string]bool{"first": true, "upload": false} {
 		t.Run(expected, func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, smallCluster)
-			f.putObject("doc", "first")
+			f := admintest.StartFixture(t, admintest.SmallCluster)
+			f.PutObject("doc", "first")
 			var moment string
 			saveDamage := func() {
-				moment = f.markTime()
-				f.runScript(0, "echo damage >doc")
-				f.requireCommand("sync", "/")
+				moment = f.MarkTime()
+				f.RunScript(0, "echo damage >doc")
+				f.RequireCommand("sync", "/")
 			}
 			_, err := s3client.New(&f.Info, "").PutMultipart(t.Context(), "doc", []byte("upload"), func() {
 				if isBuried {
@@ -30,8 +31,8 @@ func TestRestoreSkipsOnlyAnUploadThatWasNeverCurrent(t *testing.T) {
 				saveDamage()
 			}
 			for range 2 {
-				f.requireCommand("restore", "doc", "--at", moment)
-				require.Equal(t, expected, f.runScript(0, "cat doc"))
+				f.RequireCommand("restore", "doc", "--at", moment)
+				require.Equal(t, expected, f.RunScript(0, "cat doc"))
 			}
 		})
 	}

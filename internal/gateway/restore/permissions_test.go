@@ -1,0 +1,69 @@
+package restore_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/gateway/restore"
+	"duplexfs.dev/duplexfs/internal/testing/admintest"
+)
+
+func TestRestoreUsesTheFormerPermissionsOfTheRoot(t *testing.T) {
+	t.Parallel()
+	for name, variant := range map[string]struct{ setup, directory, file string }{
+		"own":     {"chown 1001:1001 .; chmod 750 .", "1001 750", "1001 640"},
+		"default": {"", "0 755", "0 644"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+			f.RunScript(0, variant.setup)
+			f.MarkTime()
+			f.PutObject("year/doc", "private")
+			moment := f.MarkTime()
+			f.RunScript(0, "chmod -R 777 .")
+			f.RequireCommand("restore", "/", "--at", moment, "--dry-run")
+			require.Equal(t, "777", f.RunScript(0, "stat -c %a ."))
+			f.RequireCommand("restore", "/", "--at", moment)
+			f.RequirePermissions(map[string]string{".": variant.directory, "year": variant.directory, "year/doc": variant.file})
+		})
+	}
+}
+
+func TestRestoreKeepsTheInheritedPermissionsOfAMovedDirectory(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+	f.RunScript(0, "mkdir -m 755 archive; mkdir -m 700 inbox; chown 1001:1001 inbox")
+	f.PutObject("inbox/case/scan", "private")
+	f.RequireCommand("sync", "/")
+	f.RunScript(0, "echo private >inbox/case/notes; mv inbox/case archive")
+	moment := f.MarkTime()
+	f.RunScript(0, "rm -r archive/case")
+	f.RequireCommand("restore", "archive", "--at", moment)
+	f.RequirePermissions(map[string]string{"archive/case": "1001 700", "archive/case/scan": "1001 600"})
+}
+
+func TestRestoreIgnoresAWiderMarkerThatFollowedTheFile(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+	f.RunScript(0, "mkdir -m 700 inbox; chown 1001:1001 inbox")
+	f.MarkTime()
+	f.PutObject("inbox/case/scan", "private")
+	f.MarkTime()
+	f.RunScript(0, "stat inbox/case/scan; chmod 755 inbox inbox/case")
+	moment := f.MarkTime()
+	f.RunScript(0, "rm inbox/case/scan")
+	f.RequireCommand("restore", "inbox/case/scan", "--at", moment)
+	f.RequirePermissions(map[string]string{"inbox/case/scan": "1001 600"})
+}
+
+func TestSecondRestoreAfterAChmodOfTheDirectoryChangesNothing(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+	f.RunScript(0, "mkdir -m 700 inbox")
+	first := f.PutObject("inbox/scan", "first")
+	f.PutObject("inbox/scan", "second")
+	arguments := []string{"restore", "inbox/scan", "--version", string(first.Version)}
+	require.Len(t, admintest.GetReport[restore.Report](f, arguments...).Keys, 1)
+	f.RunScript(0, "stat inbox/scan; chmod 755 inbox")
+	f.RequireCommand("drain")
+	require.Empty(t, admintest.GetReport[restore.Report](f, arguments...).Keys)
+	f.RequirePermissions(map[string]string{"inbox/scan": "0 600"})
+}
