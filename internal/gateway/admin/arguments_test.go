@@ -16,9 +16,12 @@ func TestEveryCommandAcceptsPathsInsideAMount(t *testing.T) {
 	f := admintest.StartFixture(t, admintest.SmallCluster)
 	link := filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(filepath.Join(f.Hosts[0].MountPath, "linked"), link))
-	for directory, prefix := range map[string]string{"absolute": f.Hosts[0].MountPath + "/absolute/", "relative": "./", "linked": link + "/"} {
+	for directory, prefix := range map[string]string{
+		"absolute": f.Hosts[0].MountPath + "/absolute/", "relative": "./", "linked": link + "/",
+	} {
 		runCommand := func(arguments ...string) string {
-			return f.RunScript(0, `cd "$1"; "${@:2}"`, slices.Concat([]string{directory, f.Config.Binary}, arguments, []string{"--cluster", f.InfoPath()})...)
+			return f.RunScript(0, `cd "$1"; "${@:2}"`,
+				slices.Concat([]string{directory, f.Config.Binary}, arguments, []string{"--cluster", f.InfoPath()})...)
 		}
 		conflictCopy := f.CreateConflict(directory + "/x").Path
 		runCommand("sync", prefix)
@@ -29,7 +32,8 @@ func TestEveryCommandAcceptsPathsInsideAMount(t *testing.T) {
 		require.Contains(t, runCommand("restore", prefix+"x", "--at", "0s"), "Unchanged: 1.")
 		require.Contains(t, runCommand("conflicts", "list", prefix), conflictCopy)
 		require.Contains(t, runCommand("conflicts", "show", prefix+filepath.Base(conflictCopy)), conflictCopy)
-		require.Contains(t, runCommand("conflicts", "resolve", prefix+filepath.Base(conflictCopy), "--keep", "current"), "Deleted")
+		require.Contains(t,
+			runCommand("conflicts", "resolve", prefix+filepath.Base(conflictCopy), "--keep", "current"), "Deleted")
 		require.NotContains(t, runCommand("conflicts", "list", prefix), conflictCopy)
 		finishHolder := f.HoldLock(0, directory+"/x", admintest.SaveLockedFile)
 		require.Equal(t, "Fenced host h0.", runCommand("locks", "break", prefix+"x"))
@@ -46,7 +50,8 @@ func TestMistypedDirectoryAndHostCertificateAreErrors(t *testing.T) {
 	})
 	t.Run("host certificate", func(t *testing.T) {
 		arguments := f.Hosts[0].Args
-		_, err := f.RunProgram(f.Config.Binary, "status", "--gateways", f.Gateways[0].Address, "--tls-dir", arguments[slices.Index(arguments, "--tls-dir")+1])
+		_, err := f.RunProgram(f.Config.Binary, "status", "--gateways", f.Gateways[0].Address, "--tls-dir",
+			arguments[slices.Index(arguments, "--tls-dir")+1])
 		require.ErrorContains(t, err, "permission denied: this command needs an admin or gateway certificate")
 	})
 }

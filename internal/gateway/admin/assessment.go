@@ -27,7 +27,9 @@ type Answer struct {
 }
 
 // assessService counts the shards that answer reads, and those that also accept saves.
-func assessService(topology *membership.Topology, replies []membership.Reply[nodeStatus]) (answer Answer, unavailableCount int) {
+func assessService(
+	topology *membership.Topology, replies []membership.Reply[nodeStatus],
+) (answer Answer, unavailableCount int) {
 	hasSpace := map[membership.NodeID]bool{}
 	for _, reply := range replies {
 		hasSpace[reply.Node] = !reply.Response.IsDiskFull
@@ -108,7 +110,10 @@ func (s *Status) assessSynchronization(replies []membership.Reply[nodeStatus]) A
 	case s.MoveBacklog > 0 || len(s.Moves) > 0:
 		return Answer{"partly", "The bucket is still following a directory rename."}
 	}
-	return Answer{"yes", fmt.Sprintf("The lag between the mounts and the bucket is %.1f s.", max(s.ImportLagSeconds, s.ExportLagSeconds))}
+	return Answer{
+		"yes",
+		fmt.Sprintf("The lag between the mounts and the bucket is %.1f s.", max(s.ImportLagSeconds, s.ExportLagSeconds)),
+	}
 }
 
 func (s *Status) isFeedLate() bool {
@@ -125,10 +130,13 @@ func (s *Status) addAction(isNeeded bool, format string, arguments ...any) {
 func (s *Status) addTransferProblems(replies []membership.Reply[nodeStatus]) {
 	for _, reply := range replies {
 		report := &reply.Response.Sync
-		s.AddProblem(report.IsBucketReachable && report.AreDownloadsFailing, "gateway %d cannot download from the bucket", reply.Node)
-		s.AddProblem(report.IsBucketReachable && report.AreUploadsFailing, "gateway %d cannot upload to the bucket", reply.Node)
+		s.AddProblem(report.IsBucketReachable &&
+			report.AreDownloadsFailing, "gateway %d cannot download from the bucket", reply.Node)
+		s.AddProblem(report.IsBucketReachable &&
+			report.AreUploadsFailing, "gateway %d cannot upload to the bucket", reply.Node)
 		s.AddProblem(report.IsBucketReachable && report.AreListingsFailing, "gateway %d cannot list the bucket", reply.Node)
-		s.AddProblem(report.IsBucketReachable && report.AreMostRequestsFailing, "most bucket requests of gateway %d fail", reply.Node)
+		s.AddProblem(report.IsBucketReachable &&
+			report.AreMostRequestsFailing, "most bucket requests of gateway %d fail", reply.Node)
 		if report.IsBucketReachable {
 			s.addFailingReads(reply.Node, "downloads", report.FailingDownloads, report.AreDownloadsFailing)
 			s.addFailingReads(reply.Node, "listings", report.FailingListings, report.AreListingsFailing)
@@ -174,7 +182,8 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 	s.AddProblem(hasSkippedMessages, "a message between shards has failed, and is stored until its bug is fixed")
 	isExplained := !s.IsHealthy
 	for _, node := range s.Nodes {
-		s.AddProblem(!isExplained && node.Health == "impaired", "gateway %d is impaired: it is stopping, or has just recovered from a fault", node.ID)
+		s.AddProblem(!isExplained &&
+			node.Health == "impaired", "gateway %d is impaired: it is stopping, or has just recovered from a fault", node.ID)
 	}
 	serving, unavailableCount := assessService(topology, replies)
 	s.Assessment = Assessment{Serving: serving, InSync: s.assessSynchronization(replies), Actions: []string{}}
@@ -187,7 +196,8 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 	defer s.addAdvice(replies)
 	if s.Condition = "healthy"; s.IsHealthy {
 		zones := topology.FindCriticalZones()
-		s.addAction(zones != nil, "The loss of the zones %q would stop shards. Add gateways to the other zones, or change the replica count.", zones)
+		s.addAction(zones != nil,
+			"The loss of the zones %q would stop shards. Add gateways to the other zones, or change the replica count.", zones)
 		return
 	}
 	s.Condition = map[string]string{"yes": "degraded", "partly": "partial outage", "no": "outage"}[serving.Value]
@@ -196,35 +206,46 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 	hasAbsentNode := false
 	for _, node := range s.Nodes {
 		s.addAction(node.Health == "incompatible", "Install the same release on gateway %d as on the others.", node.ID)
-		s.addAction(node.IsStorageStalled, "Check the disk of gateway %d, and restart the gateway if it stays blocked.", node.ID)
+		s.addAction(node.IsStorageStalled,
+			"Check the disk of gateway %d, and restart the gateway if it stays blocked.", node.ID)
 		if node.Health == "down" || node.Health == "lost" {
 			hasAbsentNode = true
 			s.addAction(!node.HasExpiredCertificate, "Start gateway %d (%s), or restore its network.", node.ID, node.Address)
-			s.addAction(node.HasExpiredCertificate, "Check the clock and the certificate of gateway %d (%s). If the certificate has expired, replace it with duplexfs certificate issue, or remove the gateway and join again.", node.ID, node.Address)
+			s.addAction(node.HasExpiredCertificate,
+				"Check the clock and the certificate of gateway %d (%s). If the certificate has expired, "+
+					"replace it with duplexfs certificate issue, or remove the gateway and join again.", node.ID, node.Address)
 		}
 	}
 	if unavailableCount > s.suspendedCount {
-		s.addAction(hasAbsentNode, "If those gateways run, check their status too: only this side of a partition may be down.")
-		s.addAction(true, "If gateways or their disks are gone for good, duplexfs recover --dry-run shows what can be recovered.")
+		s.addAction(hasAbsentNode,
+			"If those gateways run, check their status too: only this side of a partition may be down.")
+		s.addAction(true,
+			"If gateways or their disks are gone for good, duplexfs recover --dry-run shows what can be recovered.")
 	} else {
-		s.addAction(hasAbsentNode, "Until then, restart no other gateway. Use duplexfs node remove for one that is gone for good.")
+		s.addAction(hasAbsentNode,
+			"Until then, restart no other gateway. Use duplexfs node remove for one that is gone for good.")
 	}
 	s.addAction(isOverloaded, "Add gateways or cores, or lower the load. duplexfs top names the busiest hosts.")
 	s.addAction(s.HasCutLink, "Restore the network between the gateways that cannot connect.")
 	for _, reply := range replies {
 		report := &reply.Response.Sync
-		s.addAction(report.IsBucketReachable && (report.AreDownloadsFailing || report.AreUploadsFailing || report.AreListingsFailing || report.AreMostRequestsFailing),
+		s.addAction(report.IsBucketReachable && (report.AreDownloadsFailing || report.AreUploadsFailing ||
+			report.AreListingsFailing || report.AreMostRequestsFailing),
 			"Check the bucket permissions and the network of gateway %d. Its log has the store's error.", reply.Node)
 		s.addAction(report.IsBucketReachable && report.FailingDownloads.Count+report.FailingListings.Count > 0,
 			"Check the bucket policy and the encryption keys for the reads that fail on gateway %d.", reply.Node)
 		s.addAction(report.IsBucketReachable && report.CanaryWriteFailure != "",
 			"Check that gateway %d may use s3:DeleteObject below .duplexfs/canary/.", reply.Node)
 		s.addAction(reply.Response.IsDiskFull, "Free disk space on gateway %d.", reply.Node)
-		s.addAction(!reply.Response.Sync.IsBucketReachable, "Check the network and the bucket credentials of gateway %d, and that versioning is enabled.", reply.Node)
+		s.addAction(!reply.Response.Sync.IsBucketReachable,
+			"Check the network and the bucket credentials of gateway %d, and that versioning is enabled.", reply.Node)
 	}
 	s.addAction(s.StuckCount > 0, "Remove the cause that is listed for each stuck key. The keys are then retried.")
-	s.addAction(s.exportOverdue > maxHealthyLag, "Check whether the bucket is slow or throttles writes. Saves are slowed until exports catch up.")
+	s.addAction(s.exportOverdue > maxHealthyLag,
+		"Check whether the bucket is slow or throttles writes. Saves are slowed until exports catch up.")
 	s.addAction(s.importOverdue > maxHealthyLag, "Check whether the bucket is slow or throttles reads.")
-	s.addAction(s.isFeedLate() && unavailableCount == 0, "Check the event notifications of the bucket, and the queue or the webhook.")
-	s.addAction(len(s.Actions) == 0, "The cluster is repairing itself. Restart no gateway until duplexfs node wait returns.")
+	s.addAction(s.isFeedLate() &&
+		unavailableCount == 0, "Check the event notifications of the bucket, and the queue or the webhook.")
+	s.addAction(len(s.Actions) == 0,
+		"The cluster is repairing itself. Restart no gateway until duplexfs node wait returns.")
 }

@@ -34,7 +34,8 @@ func openTab(f *admintest.Fixture, url string) *browserTab {
 	require.NoError(f.T, err, "this test needs the chromium package")
 	ctx, stopBrowser := chromedp.NewExecAllocator(f.T.Context(), append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(browser), chromedp.DisableGPU,
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-proxy-server", true),
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update",
+			true), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))...)
 	f.T.Cleanup(stopBrowser)
 	ctx, closeTab := chromedp.NewContext(ctx)
@@ -61,7 +62,8 @@ func (b *browserTab) evaluateScript(expression string) string {
 func (b *browserTab) waitForContent(id, pattern string) {
 	b.T.Helper()
 	b.WaitForText(pattern, func() string {
-		return b.evaluateScript(fmt.Sprintf("document.getElementById(%q)?.checkVisibility() && document.getElementById(%[1]q).innerText", id))
+		return b.evaluateScript(
+			fmt.Sprintf("document.getElementById(%q)?.checkVisibility() && document.getElementById(%[1]q).innerText", id))
 	})
 }
 
@@ -70,11 +72,14 @@ func (b *browserTab) requireLayout(stateName string) {
 	b.T.Helper()
 	for _, width := range []int64{phoneWidth, desktopWidth} {
 		b.runActions(chromedp.EmulateViewport(width, 800))
-		require.Empty(b.T, b.evaluateScript(`[...document.querySelectorAll("html, section")].filter(part => part.scrollWidth > part.clientWidth).map(part => part.outerHTML)`))
+		require.Empty(b.T,
+			b.evaluateScript(`[...document.querySelectorAll("html, `+
+				`section")].filter(part => part.scrollWidth > part.clientWidth).map(part => part.outerHTML)`))
 		if directory := os.Getenv(screenshotVariable); directory != "" {
 			image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
 			require.NoError(b.T, err)
-			require.NoError(b.T, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%d.png", stateName, width)), image, 0o644))
+			require.NoError(b.T,
+				os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%d.png", stateName, width)), image, 0o644))
 		}
 	}
 }
@@ -119,7 +124,8 @@ func TestPageFollowsTheClusterAndShowsLostContact(t *testing.T) {
 	tab.waitForContent("header", "healthy")
 
 	f.Gateways[0].Pause()
-	tab.waitForContent("contact", `(?s)No contact with gateway 1.*did not answer.* \d+ s old.*Open gateway 2.*Open gateway 3`)
+	tab.waitForContent("contact",
+		`(?s)No contact with gateway 1.*did not answer.* \d+ s old.*Open gateway 2.*Open gateway 3`)
 	require.NotRegexp(t, "healthy|Serving", tab.evaluateScript("document.title + document.body.innerText"))
 	tab.requireLayout("no-contact")
 	f.Gateways[0].Resume()
@@ -145,6 +151,7 @@ func TestPageShowsNamesAsTextAndACommandThatResolvesTheConflict(t *testing.T) {
 	tab.requireLayout("names")
 
 	command := tab.evaluateScript(`document.querySelector("#conflicts code").innerText`)
-	f.RunScript(0, `binary=$1 cluster=$2; duplexfs() { "$binary" "$@" --cluster "$cluster"; }; cd claims; `+command, f.Config.Binary, f.InfoPath())
+	f.RunScript(0, `binary=$1 cluster=$2; duplexfs() { "$binary" "$@" --cluster "$cluster"; }; cd claims; `+command,
+		f.Config.Binary, f.InfoPath())
 	tab.waitForContent("conflicts", "None")
 }

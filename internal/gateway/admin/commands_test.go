@@ -32,7 +32,9 @@ func TestFsckFindsPlantedDifferences(t *testing.T) {
 		})
 	}
 	require.NoError(t, writers.Wait())
-	keys := []string{"d/overwritten", "d/deleted", "odd//a", "odd/../b", "odd/out", "odd/out/x", "odd/out.txt", "odd/marker/"}
+	keys := []string{
+		"d/overwritten", "d/deleted", "odd//a", "odd/../b", "odd/out", "odd/out/x", "odd/out.txt", "odd/marker/",
+	}
 	for _, key := range keys {
 		f.PutObject(key, "old")
 	}
@@ -47,7 +49,10 @@ func TestFsckFindsPlantedDifferences(t *testing.T) {
 
 	// Without events, the repair scan and exports, the changes below stay on one side.
 	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}, Rules: []control.Rule{
-		{Action: control.Deny, AccessKeys: []string{f.Gateways[0].AccessKey}, Operations: []string{"ListObjectVersions", "PutObject"}},
+		{
+			Action: control.Deny, AccessKeys: []string{f.Gateways[0].AccessKey},
+			Operations: []string{"ListObjectVersions", "PutObject"},
+		},
 	}})
 	admintest.WaitForReport(f, func(report admin.Status) bool { return report.ImportBacklog == 0 }, "status")
 	f.RunScript(0, "echo new >d/unexported")
@@ -79,8 +84,12 @@ func TestFsckFindsPlantedDifferences(t *testing.T) {
 func TestStatusAndDrainReportStuckKey(t *testing.T) {
 	t.Parallel()
 	f := admintest.StartFixture(t, admintest.SmallCluster)
-	admintest.WaitForReport(f, func(report admin.Status) bool { return report.IsHealthy && report.HostCount == 1 }, "status")
-	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Deny, Operations: []string{"PutObject"}, KeyPrefix: "denied"}}})
+	admintest.WaitForReport(f, func(report admin.Status) bool {
+		return report.IsHealthy && report.HostCount == 1
+	}, "status")
+	f.SetStoreFaults(control.Faults{
+		Rules: []control.Rule{{Action: control.Deny, Operations: []string{"PutObject"}, KeyPrefix: "denied"}},
+	})
 	f.RunScript(0, "echo a >denied; echo b >allowed")
 
 	_, err := f.RunCommand("drain")
@@ -98,13 +107,15 @@ func TestStatusAndDrainReportStuckKey(t *testing.T) {
 	admintest.WaitForReport(f, func(report admin.Status) bool { return report.IsHealthy }, "status")
 	f.RequireCommand("drain")
 
-	_, err = f.RunProgram(f.Config.Binary, "fsck", "--gateways", f.Gateways[0].Address, "--tls-dir", f.Hosts[0].TLSDirectory)
+	_, err = f.RunProgram(f.Config.Binary, "fsck", "--gateways", f.Gateways[0].Address, "--tls-dir",
+		f.Hosts[0].TLSDirectory)
 	require.ErrorContains(t, err, "admin.inspect_path", "a host certificate must be refused")
 }
 
 func TestNewClusterOnTheSameBucketShowsEveryDrainedFile(t *testing.T) {
 	t.Parallel()
-	const describeTree = `find tree -type d -printf '%p/\n' -o -printf '%p %y %m %U:%G %T@ %s %l\n' | sort; find tree -type f -exec sha256sum {} + | sort`
+	const describeTree = `find tree -type d -printf '%p/\n' -o -printf '%p %y %m %U:%G %T@ %s %l\n' | sort; ` +
+		`find tree -type f -exec sha256sum {} + | sort`
 	original := admintest.StartFixture(t, admintest.SmallCluster)
 	original.RunScript(0, `mkdir -p old/a/b old/empty; cd old
 		head -c 20000000 /dev/urandom >a/large; : >a/zero; echo gone >a/removed; rm a/removed
@@ -117,9 +128,11 @@ func TestNewClusterOnTheSameBucketShowsEveryDrainedFile(t *testing.T) {
 	original.Gateways[0].Kill()
 
 	info := original.Info
-	replacement := admintest.StartFixture(t, devcluster.Config{Gateways: 1, Hosts: 1, ExternalStore: &devcluster.ExternalStore{
-		Endpoint: info.S3Endpoint, Region: info.Region, Bucket: info.Bucket, AccessKey: info.AccessKey, SecretKey: info.SecretKey,
-	}, Transfer: devcluster.TransferAtOnce})
+	replacement := admintest.StartFixture(t, devcluster.Config{Gateways: 1, Hosts: 1,
+		ExternalStore: &devcluster.ExternalStore{
+			Endpoint: info.S3Endpoint, Region: info.Region, Bucket: info.Bucket, AccessKey: info.AccessKey,
+			SecretKey: info.SecretKey,
+		}, Transfer: devcluster.TransferAtOnce})
 	require.Equal(t, expected, replacement.RunScript(0, describeTree))
 	replacement.RequireCommand("fsck", "--content")
 }
@@ -128,9 +141,12 @@ func TestArchivedAndEncryptedObjects(t *testing.T) {
 	t.Parallel()
 	f := admintest.StartFixture(t, admintest.SmallCluster)
 	encryption := map[string]string{
-		"x-amz-storage-class": "STANDARD_IA", "x-amz-server-side-encryption": "aws:kms", "x-amz-server-side-encryption-aws-kms-key-id": "claims-key",
+		"x-amz-storage-class": "STANDARD_IA", "x-amz-server-side-encryption": "aws:kms",
+		"x-amz-server-side-encryption-aws-kms-key-id": "claims-key",
 	}
-	for key, headers := range map[string]map[string]string{"archived": {"x-amz-storage-class": "GLACIER"}, "edited": encryption, "source": encryption} {
+	for key, headers := range map[string]map[string]string{
+		"archived": {"x-amz-storage-class": "GLACIER"}, "edited": encryption, "source": encryption,
+	} {
 		_, err := f.Bucket.Put(t.Context(), key, &bucket.Metadata{Headers: headers}, bucket.Condition{}, []byte("body"))
 		require.NoError(t, err)
 	}
@@ -156,9 +172,13 @@ func TestArchivedAndEncryptedObjects(t *testing.T) {
 func TestConflictsAndLocksAreManagedAndAudited(t *testing.T) {
 	t.Parallel()
 	auditLog := filepath.Join(t.TempDir(), "audit.log")
-	f := admintest.StartFixture(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: []string{"--audit-log", auditLog}})
+	f := admintest.StartFixture(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: []string{"--audit-log", auditLog},
+	})
 
-	for side, expected := range map[string]string{"current": `^x:first$`, "copy": `^x:other$`, "both": `^x:first\nx.kept-\S+:other$`} {
+	for side, expected := range map[string]string{
+		"current": `^x:first$`, "copy": `^x:other$`, "both": `^x:first\nx.kept-\S+:other$`,
+	} {
 		conflict := f.CreateConflict(side + "/x")
 		require.Regexp(t, `Cause: +concurrent-save\nHost: +h0`, f.RequireCommand("conflicts", "show", conflict.Path))
 		_, err := f.RunCommand("conflicts", "resolve", conflict.Path, "--keep", "both", "--name", "x")
@@ -199,7 +219,9 @@ func TestStatusNeedsNoQuorum(t *testing.T) {
 	f := admintest.StartFixture(t, devcluster.Config{Gateways: 2, Stores: 1})
 	f.Gateways[1].Kill()
 	report := admintest.WaitForReport(f, func(report admin.Status) bool {
-		return slices.ContainsFunc(report.Problems, func(problem string) bool { return strings.HasPrefix(problem, "shards without a leader") })
+		return slices.ContainsFunc(report.Problems, func(problem string) bool {
+			return strings.HasPrefix(problem, "shards without a leader")
+		})
 	}, "status")
 	require.Contains(t, report.Problems, "gateway 2 does not answer")
 	_, err := f.RunCommand("drain", "--timeout", "3s")

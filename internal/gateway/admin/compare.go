@@ -53,7 +53,8 @@ func (s *Server) serveCompare(ctx context.Context, _ *rpc.Conn, request *compare
 		} else {
 			reply.FileCount++
 		}
-		if etag, isListed := unmatched[key]; isListed && (entry.Stat.Kind == model.KindDirectory || (!request.CompareContent && matchesETag(&entry, key, etag))) {
+		if etag, isListed := unmatched[key]; isListed &&
+			(entry.Stat.Kind == model.KindDirectory || (!request.CompareContent && matchesETag(&entry, key, etag))) {
 			delete(unmatched, key)
 		} else {
 			unmatched[key] = ""
@@ -64,12 +65,15 @@ func (s *Server) serveCompare(ctx context.Context, _ *rpc.Conn, request *compare
 }
 
 func matchesETag(entry *bucketsync.EntrySummary, key, etag string) bool {
-	return entry.Sync.HasExported(key, entry.Change) && entry.Sync.Source.ETag == etag && entry.Sync.Source.Size == entry.Stat.Size
+	return entry.Sync.HasExported(key, entry.Change) && entry.Sync.Source.ETag == etag &&
+		entry.Sync.Source.Size == entry.Stat.Size
 }
 
 // listKeyRange lists the items in (request.After, end], where an empty end is unbounded. It lowers
 // end if the range exceeds one page.
-func (s *Server) listKeyRange(ctx context.Context, request *compareRequest, end string) (map[string]string, string, error) {
+func (s *Server) listKeyRange(
+	ctx context.Context, request *compareRequest, end string,
+) (map[string]string, string, error) {
 	query := bucket.ListRequest{Prefix: request.Prefix, Delimiter: "/", Limit: comparePageSize}
 	if request.After != "" {
 		query.StartAfter = request.Prefix + request.After
@@ -97,7 +101,9 @@ func (s *Server) listKeyRange(ctx context.Context, request *compareRequest, end 
 			end = last
 		}
 	}
-	maps.DeleteFunc(items, func(key, _ string) bool { return engine.IsReserved(key) || (end != "" && key > request.Prefix+end) })
+	maps.DeleteFunc(items, func(key, _ string) bool {
+		return engine.IsReserved(key) || (end != "" && key > request.Prefix+end)
+	})
 	return items, end, nil
 }
 
@@ -109,7 +115,9 @@ func (s *Server) findSuspects(ctx context.Context, keys []string, compareContent
 }
 
 // inspectConcurrently returns the result of inspect for each of keys, in their order.
-func inspectConcurrently(ctx context.Context, keys []string, inspect func(context.Context, string) (*PathStatus, error)) ([]PathStatus, error) {
+func inspectConcurrently(
+	ctx context.Context, keys []string, inspect func(context.Context, string) (*PathStatus, error),
+) ([]PathStatus, error) {
 	results := make([]PathStatus, len(keys))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inspectConcurrency)

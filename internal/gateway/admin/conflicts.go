@@ -63,26 +63,27 @@ func (c *Client) ListConflicts(ctx context.Context, root string) ([]Conflict, er
 	}
 	pathPrefix := strings.Join(append(names, ""), "/")
 	paths := &pathUpdater{caller: c.Caller}
-	conflicts, err := collectFromShards(ctx, c.Caller, func(ctx context.Context, shardID statemachine.ShardID) (conflicts []Conflict, err error) {
-		var after model.Location
-		for hasMore := true; hasMore; {
-			page, err := namespace.ListConflicts.Call(ctx, c.Caller, shardID, new(after))
-			if err != nil {
-				return nil, err
-			}
-			for _, info := range page.Conflicts {
-				if err := paths.updatePath(ctx, info.File.Location.Directory, &info.Path); err != nil {
+	conflicts, err := collectFromShards(ctx, c.Caller,
+		func(ctx context.Context, shardID statemachine.ShardID) (conflicts []Conflict, err error) {
+			var after model.Location
+			for hasMore := true; hasMore; {
+				page, err := namespace.ListConflicts.Call(ctx, c.Caller, shardID, new(after))
+				if err != nil {
 					return nil, err
 				}
-				if conflict := describeConflict(info); strings.HasPrefix(conflict.Path+"/", pathPrefix) {
-					conflicts = append(conflicts, conflict)
+				for _, info := range page.Conflicts {
+					if err := paths.updatePath(ctx, info.File.Location.Directory, &info.Path); err != nil {
+						return nil, err
+					}
+					if conflict := describeConflict(info); strings.HasPrefix(conflict.Path+"/", pathPrefix) {
+						conflicts = append(conflicts, conflict)
+					}
+					after = info.File.Location
 				}
-				after = info.File.Location
+				hasMore = page.More
 			}
-			hasMore = page.More
-		}
-		return conflicts, nil
-	})
+			return conflicts, nil
+		})
 	if err == nil && len(conflicts) == 0 && len(names) > 0 {
 		_, err = c.inspectExistingPath(ctx, root)
 	}
@@ -156,7 +157,8 @@ func (c *Client) resolveConflictCopy(
 	switch keep {
 	case KeepCopy:
 		if conflict.Cause == namespace.CauseLostDirectory {
-			return nil, status.Errorf(status.InvalidArgument, "%q is from another directory, so %q is not its original; use --keep both, or move it on a mount",
+			return nil, status.Errorf(status.InvalidArgument,
+				"%q is from another directory, so %q is not its original; use --keep both, or move it on a mount",
 				conflict.Path, conflict.OriginalPath)
 		}
 		name = path.Base(conflict.OriginalPath)
@@ -170,7 +172,9 @@ func (c *Client) resolveConflictCopy(
 				return nil, err
 			}
 		}
-		resolution, err := CallGateway(ctx, c, conflict.Path, resolveMethod, &resolveRequest{conflict.Path, conflict.location, keep, name})
+		resolution, err := CallGateway(ctx, c, conflict.Path, resolveMethod, &resolveRequest{
+			conflict.Path, conflict.location, keep, name,
+		})
 		if !status.Is(err, status.WouldBlock) || attempt == maxResolveAttemptCount {
 			return resolution, err
 		}
@@ -180,7 +184,8 @@ func (c *Client) resolveConflictCopy(
 // serveResolve acts as a host with a lease of its own, so that every rule of a mount's rename or unlink applies.
 func (s *Server) serveResolve(ctx context.Context, conn *rpc.Conn, request *resolveRequest) (*Resolution, error) {
 	router, shardID := s.Node.Router(), request.Location.Directory.Home()
-	lease, err := membership.CallShard(ctx, router, shardID, mountrpc.AcquireLease, &protocol.AcquireLeaseRequest{Shard: shardID})
+	lease, err := membership.CallShard(ctx, router, shardID, mountrpc.AcquireLease,
+		&protocol.AcquireLeaseRequest{Shard: shardID})
 	if err != nil {
 		return nil, err
 	}
@@ -190,21 +195,26 @@ func (s *Server) serveResolve(ctx context.Context, conn *rpc.Conn, request *reso
 	id := model.RequestID{Epoch: lease.Epoch, Sequence: 1}
 	resolution := &Resolution{}
 	if request.Keep == KeepCurrent {
-		_, err = membership.CallShard(ctx, router, shardID, mountrpc.Remove, &protocol.RemoveRequest{ID: id, Location: request.Location, RequiresExport: true})
+		_, err = membership.CallShard(ctx, router, shardID, mountrpc.Remove, &protocol.RemoveRequest{
+			ID: id, Location: request.Location, RequiresExport: true,
+		})
 	} else {
 		var reply *protocol.FileReply
 		reply, err = membership.CallShard(ctx, router, shardID, mountrpc.Rename, &protocol.RenameRequest{
-			ID: id, Source: request.Location, Target: model.Location{Directory: request.Location.Directory, Name: request.Name}, NoReplace: request.Keep == KeepBoth,
+			ID: id, Source: request.Location, Target: model.Location{Directory: request.Location.Directory, Name: request.Name},
+			NoReplace:      request.Keep == KeepBoth,
 			RequiresExport: true,
 		})
 		if err == nil && reply.Outcome == protocol.OutcomeConflict {
-			err = status.Errorf(status.Stale, "%q changed meanwhile; the conflict copy is now %q", request.Name, reply.Location.Name)
+			err = status.Errorf(status.Stale, "%q changed meanwhile; the conflict copy is now %q", request.Name,
+				reply.Location.Name)
 		}
 		resolution.Path = path.Join(path.Dir(request.Path), request.Name)
 	}
 	if err != nil {
 		return nil, err
 	}
-	slog.Info("conflict resolved", "audit", true, "path", request.Path, "keep", request.Keep, "new_path", resolution.Path, "operator", conn.Identity().Name)
+	slog.Info("conflict resolved", "audit", true, "path", request.Path, "keep", request.Keep, "new_path", resolution.Path,
+		"operator", conn.Identity().Name)
 	return resolution, nil
 }

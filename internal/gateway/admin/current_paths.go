@@ -42,7 +42,9 @@ func (u *pathUpdater) getLocation(ctx context.Context, id model.InodeID) (model.
 	if location, isCached := u.locations.Load(id); isCached {
 		return location.(model.Location), nil
 	}
-	directory, err := namespace.GetDirectory.Call(ctx, u.caller, id.Home(), &namespace.DirectoryQuery{Request: protocol.ReadDirectoryRequest{Directory: id}})
+	directory, err := namespace.GetDirectory.Call(ctx, u.caller, id.Home(), &namespace.DirectoryQuery{
+		Request: protocol.ReadDirectoryRequest{Directory: id},
+	})
 	if err != nil {
 		return model.Location{}, err
 	}

@@ -24,7 +24,9 @@ func (c *Client) GetDirectoryPath(ctx context.Context, directory model.InodeID) 
 	return reply.Path, nil
 }
 
-func (s *Server) serveDirectoryPath(ctx context.Context, conn *rpc.Conn, directory *model.FileRef) (*pathRequest, error) {
+func (s *Server) serveDirectoryPath(
+	ctx context.Context, conn *rpc.Conn, directory *model.FileRef,
+) (*pathRequest, error) {
 	prefix, err := s.Syncer.GetPrefix(ctx, directory.Inode)
 	if origin := (namespace.Origin{Host: conn.Identity().Name, Prefix: conn.Identity().Prefix}); err == nil {
 		err = origin.CheckPrefix(prefix)

@@ -99,13 +99,14 @@ func (c *Client) sumStuckWork(ctx context.Context, current *Status) (total stuck
 	if current.StuckCount == 0 {
 		return total, nil
 	}
-	parts, err := collectFromShards(ctx, c.Caller, func(ctx context.Context, shard statemachine.ShardID) ([]stuckWork, error) {
-		part, err := membership.CallShard(ctx, c.Router, shard, stuckWorkMethod, &stuckWorkRequest{uint32(shard)})
-		if err != nil {
-			return nil, err
-		}
-		return []stuckWork{*part}, nil
-	})
+	parts, err := collectFromShards(ctx, c.Caller,
+		func(ctx context.Context, shard statemachine.ShardID) ([]stuckWork, error) {
+			part, err := membership.CallShard(ctx, c.Router, shard, stuckWorkMethod, &stuckWorkRequest{uint32(shard)})
+			if err != nil {
+				return nil, err
+			}
+			return []stuckWork{*part}, nil
+		})
 	for _, part := range parts {
 		total.UncheckedCount += part.UncheckedCount
 		if part.ExportCount > 0 {
@@ -149,8 +150,8 @@ func (s *Status) areExportsIdle(stuck stuckWork) bool {
 	return s.ExportBacklog+s.MoveBacklog <= stuck.ExportCount && len(s.Moves) == 0 && !s.hasTransitions
 }
 
-// hasImportedWritesOlderThan reports whether the events of the object writes that are at least age old have been processed.
-// The queue is not ordered, so the lag counts twice: a canary can overtake an earlier event.
+// hasImportedWritesOlderThan reports whether the events of the object writes that are at least age old have been
+// processed. The queue is not ordered, so the lag counts twice: a canary can overtake an earlier event.
 func (s *Status) hasImportedWritesOlderThan(age time.Duration) bool {
 	return !s.hasUnmeasuredFeed && 2*s.FeedLagSeconds+s.importOverdue.Seconds() < age.Seconds()
 }

@@ -37,10 +37,14 @@ func TestDrainFailsForAStuckExportAndNotForAStuckImport(t *testing.T) {
 
 func TestDrainFailsWhileTheRaceCheckOfASaveIsStuck(t *testing.T) {
 	t.Parallel()
-	f := admintest.StartFixture(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: []string{"--race-window=2m"}})
+	f := admintest.StartFixture(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: []string{"--race-window=2m"},
+	})
 	f.RunScript(0, "printf file >doc")
 	f.RequireCommand("sync", "/")
-	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Throttle, AccessKeys: []string{f.Gateways[0].AccessKey}, KeyPrefix: "doc"}}})
+	f.SetStoreFaults(control.Faults{
+		Rules: []control.Rule{{Action: control.Throttle, AccessKeys: []string{f.Gateways[0].AccessKey}, KeyPrefix: "doc"}},
+	})
 	f.PutObject("doc", "object")
 	f.RequireCommandError(`cannot be checked for a race: 1, such as "doc"`, "drain")
 }

@@ -75,7 +75,9 @@ func (c *Client) Check(ctx context.Context, options CheckOptions) (*CheckReport,
 	if err != nil {
 		return nil, err
 	}
-	run := &checker{Client: c, options: options, report: CheckReport{Differences: []PathStatus{}}, suspects: map[string]PathStatus{}}
+	run := &checker{
+		Client: c, options: options, report: CheckReport{Differences: []PathStatus{}}, suspects: map[string]PathStatus{},
+	}
 	if root.IsDirectory && root.Key == "" {
 		err = c.checkPages(ctx, &run.report)
 	}
@@ -100,7 +102,9 @@ func (c *Client) Check(ctx context.Context, options CheckOptions) (*CheckReport,
 	if err := run.settleSuspects(ctx); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(run.report.Differences, func(left, right PathStatus) int { return strings.Compare(left.Key, right.Key) })
+	slices.SortFunc(run.report.Differences, func(left, right PathStatus) int {
+		return strings.Compare(left.Key, right.Key)
+	})
 	return &run.report, nil
 }
 
@@ -115,7 +119,9 @@ func (c *checker) inspectKey(ctx context.Context, key string) (*PathStatus, erro
 
 func (c *checker) walkDirectory(ctx context.Context, group *errgroup.Group, prefix string) error {
 	for after := ""; ; {
-		reply, err := CallGateway(ctx, c.Client, prefix, compareMethod, &compareRequest{prefix, after, c.options.CompareContent})
+		reply, err := CallGateway(ctx, c.Client, prefix, compareMethod, &compareRequest{
+			prefix, after, c.options.CompareContent,
+		})
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,9 @@ import (
 
 var (
 	replicatedCluster = devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1, FaultInjection: true}
-	throttledExports  = control.Faults{Rules: []control.Rule{{Action: control.Throttle, Operations: []string{"PutObject"}, KeyPrefix: "saved"}}}
+	throttledExports  = control.Faults{
+		Rules: []control.Rule{{Action: control.Throttle, Operations: []string{"PutObject"}, KeyPrefix: "saved"}},
+	}
 )
 
 func waitForPageText(f *admintest.Fixture, path, pattern string) {
@@ -99,7 +101,9 @@ func TestBacklogIsUnknownWithoutAQuorum(t *testing.T) {
 	f.Gateways[1].Kill()
 	f.Gateways[2].Kill()
 	f.WaitForStatusText(`Export: +lag unknown, backlog unknown`)
-	require.Subset(t, admintest.GetReport[map[string]any](f, "status"), map[string]any{"export_backlog": nil, "export_lag_seconds": nil, "healthy": false})
+	require.Subset(t, admintest.GetReport[map[string]any](f, "status"), map[string]any{
+		"export_backlog": nil, "export_lag_seconds": nil, "healthy": false,
+	})
 	_, page := fetchPath(f, "/", nil)
 	require.Equal(t, 2, strings.Count(page, "export <b>unknown</b>"), "the lag and the backlog")
 
@@ -127,7 +131,8 @@ func TestGatewayOnAnOldDiskWaitsForThePeerThatHasTheSaves(t *testing.T) {
 	require.NoError(t, second.Restart(t.Context()))
 	require.NoError(t, third.Restart(t.Context()))
 	require.Never(t, func() bool { return third.CheckReady(t.Context()) == nil }, 10*time.Second, 100*time.Millisecond)
-	f.WaitForStatusText(`gateway 2: replicas not proven current since the restart: 13, waiting for nodes \[1\].*shards without a leader: 13`)
+	f.WaitForStatusText(
+		`gateway 2: replicas not proven current since the restart: 13, waiting for nodes \[1\].*shards without a leader: 13`)
 
 	first.Resume()
 	f.RequireCommand("node", "wait")

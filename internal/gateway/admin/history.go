@@ -45,7 +45,8 @@ func (s *Server) serveHistory(ctx context.Context, _ *rpc.Conn, request *history
 // readHistory omits the versions that uid does not own, unless that is 0. Those still count toward the limit.
 func (s *Server) readHistory(ctx context.Context, request *historyRequest, uid uint32) (*History, error) {
 	if request.Limit < 1 || request.Limit > maxHistoryLength {
-		return nil, status.Errorf(status.InvalidArgument, "--limit %d is not between 1 and %d", request.Limit, maxHistoryLength)
+		return nil, status.Errorf(status.InvalidArgument, "--limit %d is not between 1 and %d", request.Limit,
+			maxHistoryLength)
 	}
 	var versions []FileVersion
 	_, entry, err := s.FindKey(ctx, request.Key)
@@ -54,7 +55,12 @@ func (s *Server) readHistory(ctx context.Context, request *historyRequest, uid u
 	}
 	isVisible := entry != nil && (uid == 0 || entry.Stat.Attributes.UID == uid)
 	if isVisible && !entry.Unsaved && !entry.Sync.HasExported(request.Key, entry.Change) {
-		versions = []FileVersion{{Time: time.Unix(0, entry.Stat.ChangeTime), Size: entry.Stat.Size, Side: fileSide, Host: entry.Sync.Host, UID: entry.Sync.User.String()}}
+		versions = []FileVersion{
+			{
+				Time: time.Unix(0, entry.Stat.ChangeTime), Size: entry.Stat.Size, Side: fileSide, Host: entry.Sync.Host,
+				UID: entry.Sync.User.String(),
+			},
+		}
 	}
 	var stored []bucket.Version
 	if err = s.Bucket.ScanHistory(ctx, request.Key, func(version *bucket.Version) bool {
@@ -91,12 +97,15 @@ func describeVersions(stored []bucket.Version, isComplete bool) []FileVersion {
 	versions := make([]FileVersion, len(stored))
 	olderExports, olderVersions := map[engine.Export]bool{}, map[model.VersionID]bool{}
 	for index, version := range slices.Backward(stored) {
-		described := FileVersion{ID: version.Version, Time: version.LastModified, IsDelete: version.IsDeleteMarker, Size: version.Size}
+		described := FileVersion{
+			ID: version.Version, Time: version.LastModified, IsDelete: version.IsDeleteMarker, Size: version.Size,
+		}
 		switch export := engine.DescribeExport(&version.Object); {
 		case version.IsDeleteMarker:
 			olderVersions[""] = true
 		case version.Refusal != nil:
-		case export.ID == "" || export.Host == namespace.BucketHost || olderExports[export] || !isComplete && !olderVersions[export.Replaced]:
+		case export.ID == "" || export.Host == namespace.BucketHost || olderExports[export] ||
+			!isComplete && !olderVersions[export.Replaced]:
 			described.Side, olderExports[export] = objectSide, true
 		default:
 			described.Side, described.Host, described.UID, olderExports[export] = fileSide, export.Host, export.UID, true
@@ -114,7 +123,8 @@ func (h *History) Print(output io.Writer) {
 		if version.IsDelete {
 			size = "deleted"
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\n", FormatTime(version.Time), QuoteText(version.Side), QuoteText(version.Host),
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\n", FormatTime(version.Time), QuoteText(version.Side),
+			QuoteText(version.Host),
 			formatUser(version.UID), size, QuoteText(cmp.Or(version.ID, "not exported yet")))
 	}
 	if h.IsTruncated {

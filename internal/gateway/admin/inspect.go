@@ -69,7 +69,9 @@ func (s *Server) serveInspectKey(ctx context.Context, _ *rpc.Conn, request *insp
 }
 
 // findDirectory returns the directory of prefix or, if there is none, its nearest ancestor.
-func (s *Server) findDirectory(ctx context.Context, prefix string) (directory *namespace.Directory, isExact bool, err error) {
+func (s *Server) findDirectory(
+	ctx context.Context, prefix string,
+) (directory *namespace.Directory, isExact bool, err error) {
 	for {
 		id, depth, err := s.Resolver.Resolve(ctx, prefix)
 		if err != nil {
@@ -89,7 +91,8 @@ func (s *Server) findDirectory(ctx context.Context, prefix string) (directory *n
 // findFile returns the file or symlink of a key's last component under either of its names, or nil.
 func (s *Server) findFile(ctx context.Context, directory model.InodeID, component string) (*namespace.Entry, error) {
 	for _, name := range []string{keymap.EncodeFileName(component), keymap.EncodeAlias(component)} {
-		entry, err := namespace.GetEntry.Call(ctx, s.Node, directory.Home(), &model.Location{Directory: directory, Name: name})
+		entry, err := namespace.GetEntry.Call(ctx, s.Node, directory.Home(),
+			&model.Location{Directory: directory, Name: name})
 		switch status.GetCode(err) {
 		case status.OK:
 			if entry.Stat.Kind != model.KindDirectory {
@@ -104,7 +107,9 @@ func (s *Server) findFile(ctx context.Context, directory model.InodeID, componen
 }
 
 // FindKey returns the result of findDirectory for the prefix of key, and the entry of key or nil.
-func (s *Server) FindKey(ctx context.Context, key string) (directory *namespace.Directory, entry *namespace.Entry, err error) {
+func (s *Server) FindKey(
+	ctx context.Context, key string,
+) (directory *namespace.Directory, entry *namespace.Entry, err error) {
 	prefix, component := keymap.SplitKey(key)
 	directory, isExact, err := s.findDirectory(ctx, prefix)
 	if err == nil && isExact {
@@ -174,7 +179,9 @@ func describeFile(result *PathStatus, entry *namespace.Entry, object *bucket.Obj
 }
 
 // classifyKeyWithoutEntry takes the result of findDirectory for the object's prefix.
-func (s *Server) classifyKeyWithoutEntry(ctx context.Context, directory *namespace.Directory, object *model.ObjectRef) (State, error) {
+func (s *Server) classifyKeyWithoutEntry(
+	ctx context.Context, directory *namespace.Directory, object *model.ObjectRef,
+) (State, error) {
 	reply, err := s.getRecord(ctx, object.Key)
 	switch {
 	case err != nil:
@@ -205,7 +212,8 @@ func (s *Server) inspectDirectory(ctx context.Context, prefix string) (*PathStat
 	case isExact:
 		// A directory with entries reaches the bucket with them; only an empty one needs a marker.
 		var summaries *bucketsync.EntrySummaries
-		summaries, err = bucketsync.ListSummaries.Call(ctx, s.Node, directory.ID.Home(), &bucketsync.SummaryQuery{Directory: directory.ID, Limit: 1})
+		summaries, err = bucketsync.ListSummaries.Call(ctx, s.Node, directory.ID.Home(),
+			&bucketsync.SummaryQuery{Directory: directory.ID, Limit: 1})
 		if result.Inode, result.State = directory.ID, StateExporting; err == nil && len(summaries.Entries) > 0 {
 			result.State = StateUnsaved
 		}
@@ -244,7 +252,9 @@ func (s *Server) compareContent(ctx context.Context, extents model.Extents, obje
 	return StateSynchronized, nil
 }
 
-func (s *Server) CompareRange(ctx context.Context, extents model.Extents, object *model.ObjectRef, start, end uint64) (bool, error) {
+func (s *Server) CompareRange(
+	ctx context.Context, extents model.Extents, object *model.ObjectRef, start, end uint64,
+) (bool, error) {
 	if err := comparisonBudget.Acquire(ctx, int64(end-start)); err != nil {
 		return false, err
 	}
@@ -259,5 +269,7 @@ func (s *Server) CompareRange(ctx context.Context, extents model.Extents, object
 
 // IsKeyRefused reports whether err is an answer of the store that a retry would not change.
 func IsKeyRefused(err error) bool {
-	return slices.Contains([]status.Code{status.PermissionDenied, status.Archived, status.InvalidArgument, status.Unsupported}, status.GetCode(err))
+	return slices.Contains([]status.Code{
+		status.PermissionDenied, status.Archived, status.InvalidArgument, status.Unsupported,
+	}, status.GetCode(err))
 }

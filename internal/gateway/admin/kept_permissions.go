@@ -11,8 +11,11 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 )
 
-// FindKeptAttributes returns the attributes that version, which stores none, keeps from older ones, or nil if those store no mode.
-func (s *Server) FindKeptAttributes(ctx context.Context, version *bucket.Version) (found *model.Attributes, creationTime time.Time, err error) {
+// FindKeptAttributes returns the attributes that version, which stores none, keeps from older ones, or nil if those
+// store no mode.
+func (s *Server) FindKeptAttributes(
+	ctx context.Context, version *bucket.Version,
+) (found *model.Attributes, creationTime time.Time, err error) {
 	kept, err := s.FindKeptPermissions(ctx, version, protocol.SetPermissions)
 	if kept.Missing&protocol.SetMode == 0 {
 		found = &kept.Attributes
@@ -29,7 +32,9 @@ type KeptPermissions struct {
 }
 
 // FindKeptPermissions takes each permission in missing from the newest version below version that stores it.
-func (s *Server) FindKeptPermissions(ctx context.Context, version *bucket.Version, missing protocol.AttributeMask) (kept KeptPermissions, err error) {
+func (s *Server) FindKeptPermissions(
+	ctx context.Context, version *bucket.Version, missing protocol.AttributeMask,
+) (kept KeptPermissions, err error) {
 	isOlder, kept := false, KeptPermissions{Missing: missing, CreationTime: version.LastModified}
 	var boundary engine.HistoryBoundary
 	boundary.AddVersion(&version.Object)
@@ -38,7 +43,8 @@ func (s *Server) FindKeptPermissions(ctx context.Context, version *bucket.Versio
 			isOlder = candidate.Version == version.Version
 			return true
 		}
-		if err = cmp.Or(s.FetchMetadata(ctx, candidate), candidate.Refusal); err != nil || candidate.IsDeleteMarker || boundary.AddVersion(&candidate.Object) {
+		if err = cmp.Or(s.FetchMetadata(ctx, candidate), candidate.Refusal); err != nil || candidate.IsDeleteMarker ||
+			boundary.AddVersion(&candidate.Object) {
 			return false
 		}
 		kind, attributes := candidate.GetAttributes(model.Attributes{})

@@ -58,7 +58,9 @@ type LockedFile struct {
 
 // rankKeys returns the limit keys with the highest rates.
 func rankKeys[Key comparable](rates map[Key]float64, limit int) []Key {
-	keys := slices.SortedFunc(maps.Keys(rates), func(left, right Key) int { return cmp.Compare(rates[right], rates[left]) })
+	keys := slices.SortedFunc(maps.Keys(rates), func(left, right Key) int {
+		return cmp.Compare(rates[right], rates[left])
+	})
 	return keys[:min(len(keys), limit)]
 }
 
@@ -69,7 +71,8 @@ func (s *Server) serveLoad(ctx context.Context, _ *rpc.Conn, _ *wire.Empty) (*no
 	report := &nodeLoad{rates.Hosts, map[string]float64{}, map[string]float64{}}
 	addRate := func(ratesByPath map[string]float64, location model.Location, rate float64) {
 		query := &namespace.DirectoryQuery{Request: protocol.ReadDirectoryRequest{Directory: location.Directory}}
-		if directory, err := namespace.GetDirectory.Call(ctx, s.Node, location.Directory.Home(), query); err == nil { // a removed one has no path
+		// a removed one has no path
+		if directory, err := namespace.GetDirectory.Call(ctx, s.Node, location.Directory.Home(), query); err == nil {
 			ratesByPath[cmp.Or(EncodeEntryPath(directory.Prefix+location.Name), "/")] += rate
 		}
 	}
@@ -145,7 +148,8 @@ func summarizeLocks(locks []Lock, rates map[string]float64) []LockedFile {
 		files = append(files, LockedFile{path, hosts, waiterCounts[path], rates[path], append([]string{}, waiters[path]...)})
 	}
 	slices.SortFunc(files, func(left, right LockedFile) int {
-		return cmp.Or(cmp.Compare(right.WaiterCount, left.WaiterCount), cmp.Compare(right.Rate, left.Rate), cmp.Compare(left.Path, right.Path))
+		return cmp.Or(cmp.Compare(right.WaiterCount, left.WaiterCount), cmp.Compare(right.Rate, left.Rate),
+			cmp.Compare(left.Path, right.Path))
 	})
 	return files
 }
@@ -176,7 +180,8 @@ func (l *Load) Print(output io.Writer) {
 	}
 	fmt.Fprintln(output, "CALLS/S\tWAITING\tHELD BY\tLOCKED FILE")
 	for _, file := range l.Locks {
-		fmt.Fprintf(output, "%.1f\t%d\t%s\t%s\n", file.Rate, file.WaiterCount, QuoteText(file.FormatHolders()), QuoteText(file.Path))
+		fmt.Fprintf(output, "%.1f\t%d\t%s\t%s\n", file.Rate, file.WaiterCount, QuoteText(file.FormatHolders()),
+			QuoteText(file.Path))
 	}
 	if len(l.Omissions) > 0 {
 		fmt.Fprintf(output, "\nThis omits %s.\n", strings.Join(l.Omissions, ", and "))

@@ -36,7 +36,8 @@ func startLoad(f *admintest.Fixture) (stop func()) {
 	tasks.Go(func() { _ = exec.CommandContext(ctx, "flock", filepath.Join(directory, "sequence.lock"), "true").Run() })
 	tasks.Go(func() {
 		for index := 0; clock.Sleep(ctx, 20*time.Millisecond) == nil; index++ {
-			_ = os.WriteFile(filepath.Join(directory, "intake", strconv.Itoa(index)), []byte("scan"), 0o644) // gateways fail meanwhile
+			// gateways fail meanwhile
+			_ = os.WriteFile(filepath.Join(directory, "intake", strconv.Itoa(index)), []byte("scan"), 0o644)
 		}
 	})
 	stop = func() {
@@ -51,7 +52,8 @@ func TestTopRanksHostsDirectoriesAndContendedLocks(t *testing.T) {
 	t.Parallel()
 	f := admintest.StartFixture(t, devcluster.Config{Gateways: 2, Stores: 1, Hosts: 2})
 	startLoad(f)
-	f.WaitForText(`(?s)HOST\n[\d.]+ +h1\n.*DIRECTORY\n[\d.]+ +claims/intake/\n.*LOCKED FILE\n[\d.]+ +1 +h0 +claims/sequence.lock\n`, func() string {
+	f.WaitForText(`(?s)HOST\n[\d.]+ +h1\n.*DIRECTORY\n[\d.]+ +claims/intake/\n.*LOCKED FILE\n[\d.]+ +1 +h0 `+
+		`+claims/sequence.lock\n`, func() string {
 		output, _ := f.RunCommand("top")
 		return output
 	})

@@ -37,7 +37,9 @@ type Lock struct {
 }
 
 // collectFromShards concatenates the result of list for each data shard.
-func collectFromShards[Item any](ctx context.Context, caller statemachine.Caller, list func(context.Context, statemachine.ShardID) ([]Item, error)) ([]Item, error) {
+func collectFromShards[Item any](
+	ctx context.Context, caller statemachine.Caller, list func(context.Context, statemachine.ShardID) ([]Item, error),
+) ([]Item, error) {
 	lists := make([][]Item, caller.ShardCount())
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(shardConcurrency)
@@ -62,19 +64,20 @@ func EncodeEntryPath(path string) string {
 // ListLocks returns every lock by path, with the contended files first and the holders before the waiters.
 func (c *Client) ListLocks(ctx context.Context) ([]Lock, error) {
 	paths := &pathUpdater{caller: c.Caller}
-	locks, err := collectFromShards(ctx, c.Caller, func(ctx context.Context, shardID statemachine.ShardID) (locks []Lock, err error) {
-		list, err := namespace.ListLocks.Call(ctx, c.Caller, shardID, &wire.Empty{})
-		if err != nil {
-			return nil, err
-		}
-		for _, info := range list.Locks {
-			if err := paths.updatePath(ctx, info.Directory, &info.Path); err != nil {
+	locks, err := collectFromShards(ctx, c.Caller,
+		func(ctx context.Context, shardID statemachine.ShardID) (locks []Lock, err error) {
+			list, err := namespace.ListLocks.Call(ctx, c.Caller, shardID, &wire.Empty{})
+			if err != nil {
 				return nil, err
 			}
-			locks = append(locks, describeLock(info))
-		}
-		return locks, nil
-	})
+			for _, info := range list.Locks {
+				if err := paths.updatePath(ctx, info.Directory, &info.Path); err != nil {
+					return nil, err
+				}
+				locks = append(locks, describeLock(info))
+			}
+			return locks, nil
+		})
 	waiterCounts := countWaiters(locks)
 	slices.SortStableFunc(locks, func(left, right Lock) int {
 		return cmp.Or(cmp.Compare(waiterCounts[right.Path], waiterCounts[left.Path]), cmp.Compare(left.Path, right.Path))
@@ -94,7 +97,10 @@ func countWaiters(locks []Lock) map[string]int {
 }
 
 func describeLock(info namespace.LockInfo) Lock {
-	lock := Lock{Path: EncodeEntryPath(info.Path), Host: info.Host, PID: info.Lock.PID, Mode: "shared", IsWaiting: info.Waiting, Epoch: info.Lock.Epoch}
+	lock := Lock{
+		Path: EncodeEntryPath(info.Path), Host: info.Host, PID: info.Lock.PID, Mode: "shared", IsWaiting: info.Waiting,
+		Epoch: info.Lock.Epoch,
+	}
 	if info.Lock.Mode == model.LockExclusive {
 		lock.Mode = "exclusive"
 	}
@@ -147,9 +153,11 @@ type BrokenLocks struct {
 	FencedHosts []string `json:"fenced_hosts"`
 }
 
-// serveBreak waits for the last renewal to run out, because until then the host reads under its locks without a request.
+// serveBreak waits for the last renewal to run out, because until then the host reads under its locks without a
+// request.
 func (s *Server) serveBreak(ctx context.Context, conn *rpc.Conn, request *breakRequest) (*wire.Empty, error) {
-	lease, err := namespace.RefuseRenewals.Call(ctx, s.Node, request.Epoch.Home(), &protocol.LeaseRequest{Epoch: request.Epoch})
+	lease, err := namespace.RefuseRenewals.Call(ctx, s.Node, request.Epoch.Home(),
+		&protocol.LeaseRequest{Epoch: request.Epoch})
 	if err == nil {
 		err = clock.Sleep(ctx, lease.Duration)
 	}
@@ -157,7 +165,8 @@ func (s *Server) serveBreak(ctx context.Context, conn *rpc.Conn, request *breakR
 		_, err = namespace.ExpireLease.Call(ctx, s.Node, request.Epoch.Home(), &protocol.LeaseRequest{Epoch: request.Epoch})
 	}
 	if err == nil {
-		slog.Warn("lock broken", "audit", true, "path", request.Path, "host", request.Host, "epoch", request.Epoch, "operator", conn.Identity().Name)
+		slog.Warn("lock broken", "audit", true, "path", request.Path, "host", request.Host, "epoch", request.Epoch,
+			"operator", conn.Identity().Name)
 	}
 	return nil, err
 }

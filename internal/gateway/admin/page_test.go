@@ -17,7 +17,8 @@ import (
 )
 
 func fetchPath(f *admintest.Fixture, path string, prepare func(*http.Request)) (httpStatus int, body string) {
-	request, err := http.NewRequestWithContext(f.T.Context(), http.MethodGet, "http://"+f.Gateways[0].HTTPAddress+path, nil)
+	request, err := http.NewRequestWithContext(f.T.Context(), http.MethodGet,
+		"http://"+f.Gateways[0].HTTPAddress+path, nil)
 	require.NoError(f.T, err)
 	if request.Close = true; prepare != nil {
 		prepare(request)
@@ -87,7 +88,9 @@ func TestEndpointNeedsTokenOffLoopback(t *testing.T) {
 	}, admintest.ConditionTimeout, 100*time.Millisecond)
 	requireHTTPStatus(f, http.StatusUnauthorized, nil, "/", "/metrics")
 	requireHTTPStatus(f, http.StatusUnauthorized, func(request *http.Request) { request.SetBasicAuth("", "wrong") }, "/")
-	requireHTTPStatus(f, http.StatusOK, func(request *http.Request) { request.Header.Set("Authorization", "Bearer "+token) }, "/metrics")
+	requireHTTPStatus(f, http.StatusOK, func(request *http.Request) {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}, "/metrics")
 	tab := openTab(f, "http://operator:"+token+"@"+gateway.HTTPAddress)
 	f.HoldLock(0, "later", "true")
 	tab.waitForContent("locks", "later")

@@ -40,7 +40,9 @@ func TestCommandsResolveDotsAndSlashesAfterASymlink(t *testing.T) {
 	t.Parallel()
 	f := admintest.StartFixture(t, admintest.SmallCluster)
 	f.RunScript(0, "mkdir -p claims/2027; ln -s claims/2027 current")
-	for path, expected := range map[string]string{"": `"/current"`, "/": `"/claims/2027"`, "/.": `"/claims/2027"`, "/..": `"/claims"`, "/../index": `"/claims/index"`} {
+	for path, expected := range map[string]string{
+		"": `"/current"`, "/": `"/claims/2027"`, "/.": `"/claims/2027"`, "/..": `"/claims"`, "/../index": `"/claims/index"`,
+	} {
 		require.Contains(t, f.RequireCommand("sync", f.Hosts[0].MountPath+"/current"+path), expected)
 	}
 }
@@ -50,7 +52,8 @@ func TestCommandsFollowTheRenameOfTheWorkingDirectory(t *testing.T) {
 	f := admintest.StartFixture(t, admintest.SmallCluster)
 	other, err := f.AddHost(t.Context())
 	require.NoError(t, err)
-	output := f.RunScript(0, `mkdir -p open/case; cd open/case; mv "$3/open" "$3/closed"; "$1" sync letter --cluster "$2"`, f.Config.Binary, f.InfoPath(), other.MountPath)
+	output := f.RunScript(0, `mkdir -p open/case; cd open/case; mv "$3/open" "$3/closed"; "$1" sync letter --cluster "$2"`,
+		f.Config.Binary, f.InfoPath(), other.MountPath)
 	require.Contains(t, output, `"/closed/case/letter"`)
 }
 
@@ -69,7 +72,8 @@ func TestSyncWaitsForAFileThatMovesDuringIt(t *testing.T) {
 	f.SetStoreFaults(control.Faults{Latency: 400 * time.Millisecond, Rules: []control.Rule{
 		{Action: control.Delay, Delay: 15 * time.Second, Operations: []string{"PutObject"}},
 	}})
-	f.RunScript(0, `echo saved >"$3/claim"; "$1" sync tree --cluster "$2" & sleep 3; mv "$3/claim" tree/done; wait $!`, f.Config.Binary, f.InfoPath(), queue)
+	f.RunScript(0, `echo saved >"$3/claim"; "$1" sync tree --cluster "$2" & sleep 3; mv "$3/claim" tree/done; wait $!`,
+		f.Config.Binary, f.InfoPath(), queue)
 	_, oldErr := f.Bucket.Head(t.Context(), queue+"/claim", "")
 	_, newErr := f.Bucket.Head(t.Context(), "tree/done/claim", "")
 	require.True(t, oldErr == nil || newErr == nil, "neither key exists: %v, %v", oldErr, newErr)

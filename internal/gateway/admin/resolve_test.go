@@ -51,6 +51,7 @@ func TestResolveDiscardsNoSaveThatTheBucketLacks(t *testing.T) {
 func TestKeepBothReplacesTheLastConflictMark(t *testing.T) {
 	t.Parallel()
 	f := admintest.StartFixture(t, admintest.SmallCluster)
-	resolution := admintest.GetReport[admin.Resolution](f, "conflicts", "resolve", f.CreateConflict("a.conflict-of-interest.txt").Path, "--keep", "both")
+	resolution := admintest.GetReport[admin.Resolution](f, "conflicts", "resolve",
+		f.CreateConflict("a.conflict-of-interest.txt").Path, "--keep", "both")
 	require.True(t, strings.HasPrefix(resolution.Path, "a.conflict-of-interest.kept-"), resolution.Path)
 }

@@ -32,7 +32,8 @@ def get_error(call, *arguments):
 	version := admintest.GetReport[admin.PathStatus](f, "status", "doc").BucketVersion
 	require.Equal(t, fmt.Sprint("synchronized ", version, " [] EPERM EPERM"), runPython(`
 print(get("doc", "state"), get("doc", "version"), os.listxattr("doc"),
-    get_error(os.setxattr, "doc", "user.duplexfs.state", b"x"), get_error(os.removexattr, "doc", "user.duplexfs.version"))`))
+    get_error(os.setxattr, "doc", "user.duplexfs.state", b"x"),
+    get_error(os.removexattr, "doc", "user.duplexfs.version"))`))
 	copyPath := filepath.Join(t.TempDir(), "copy")
 	f.RunScript(0, `cp -a doc "$1"; cp -a doc second`, copyPath)
 	require.Equal(t, "[]", runPython(fmt.Sprintf("print(os.listxattr(%q))", copyPath)))
@@ -48,7 +49,8 @@ os.close(writer)
 print(unsaved, get("doc", "state"), get_error(get, "doc", "version"))`))
 	f.SetStoreFaults(control.Faults{})
 	f.RequireCommand("sync", "doc")
-	require.Equal(t, "synchronized True", runPython(fmt.Sprintf(`print(get("doc", "state"), get("doc", "version") != %q)`, version)))
+	require.Equal(t, "synchronized True",
+		runPython(fmt.Sprintf(`print(get("doc", "state"), get("doc", "version") != %q)`, version)))
 }
 
 func TestUserSeesOnlyOwnHistoryAndConflictsThroughTheMount(t *testing.T) {
@@ -60,7 +62,8 @@ func TestUserSeesOnlyOwnHistoryAndConflictsThroughTheMount(t *testing.T) {
 	f.RequireCommand("sync", "claims")
 	runAsUser := func(user string, arguments ...string) (string, error) {
 		script := `user=$1; shift; DUPLEXFS_CONFIG=/dev/null setpriv --reuid $user --regid $user --clear-groups "$@" --json`
-		return f.RunProgram("bash", f.MakeScriptArguments(0, script, append([]string{user, f.Config.Binary}, arguments...)...)...)
+		return f.RunProgram("bash",
+			f.MakeScriptArguments(0, script, append([]string{user, f.Config.Binary}, arguments...)...)...)
 	}
 	listOriginals := func(user string, arguments ...string) (paths []string) {
 		output, err := runAsUser(user, append([]string{"conflicts", "list"}, arguments...)...)
@@ -95,12 +98,14 @@ func TestViewerSeesTheClusterAndChangesNothing(t *testing.T) {
 	f.HoldLock(0, "claims/held", "true")
 	require.NoError(t, f.Authority.IssueDirectory(pki.Identity{Role: pki.RoleViewer, Name: "desk"}, directory))
 	runAsViewer := func(arguments ...string) (string, error) {
-		return f.RunProgram(f.Config.Binary, append(arguments, "--gateways", f.Gateways[0].Address, "--tls-dir", directory)...)
+		return f.RunProgram(f.Config.Binary,
+			append(arguments, "--gateways", f.Gateways[0].Address, "--tls-dir", directory)...)
 	}
 	f.RequireCommand("sync", "claims")
 	for command, expected := range map[string]string{
 		"status": "active", "status claims/doc": "synchronized", "locks list": "claims/held", "node list": "up",
-		"conflicts list claims": conflict.Path, "conflicts show " + conflict.Path: "concurrent-save", "history claims/doc": "h0",
+		"conflicts list claims": conflict.Path, "conflicts show " + conflict.Path: "concurrent-save",
+		"history claims/doc": "h0",
 	} {
 		output, err := runAsViewer(strings.Fields(command)...)
 		require.NoError(t, err, command)
@@ -129,7 +134,8 @@ func TestResolveAllSelectsByPrefixCauseAndAge(t *testing.T) {
 		return len(admintest.GetReport[[]admin.Conflict](f, command...))
 	}
 	require.Equal(t, []int{3, 2, 2, 0, 0, 0}, []int{
-		countSelected("/"), countSelected("a"), countSelected("a", "--cause", "object-write,concurrent-save", "--newer-than", "1h"),
+		countSelected("/"), countSelected("a"),
+		countSelected("a", "--cause", "object-write,concurrent-save", "--newer-than", "1h"),
 		countSelected("a", "--cause", "object-write"), countSelected("a", "--older-than", "1h"),
 		countSelected("a", "--newer-than", "1ns"),
 	})

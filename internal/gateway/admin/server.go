@@ -106,7 +106,9 @@ func NewClient(router *membership.Router) *Client {
 }
 
 // CallGateway calls a method that any gateway serves, on the one that is likeliest to hold path.
-func CallGateway[Request, Response any](ctx context.Context, c *Client, path string, method rpc.Method[Request, Response], request *Request) (*Response, error) {
+func CallGateway[Request, Response any](
+	ctx context.Context, c *Client, path string, method rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
 	prefix, _ := keymap.SplitKey(path)
 	return membership.CallShard(ctx, c.Router, model.GetPrefixShard(prefix, c.Router.ShardCount()), method, request)
 }

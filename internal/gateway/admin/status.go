@@ -78,7 +78,9 @@ func (s *Status) MarshalJSON() ([]byte, error) {
 	}
 	fields["import_lag_seconds"], fields["feed_lag_seconds"] = nil, nil
 	if !s.IsBacklogKnown {
-		for _, name := range []string{"hosts", "import_backlog", "export_lag_seconds", "export_backlog", "move_backlog", "stuck_count"} {
+		for _, name := range []string{
+			"hosts", "import_backlog", "export_lag_seconds", "export_backlog", "move_backlog", "stuck_count",
+		} {
 			fields[name] = nil
 		}
 		fields["retained_copies"] = nil
@@ -142,16 +144,19 @@ func (c *Client) GetStatus(ctx context.Context) *Status {
 	result := &Status{Moves: []Move{}, StuckKeys: []StuckKey{}, UnpublishedFiles: []UnpublishedFile{}}
 	var overview sync.WaitGroup
 	overview.Go(func() { result.Overview = shard.FetchOverview(ctx, c.Router) })
-	replies := membership.CallNodes(ctx, c.Router, c.Router.Topology().ListNodes(), nodeTimeout, nodeStatusMethod, &wire.Empty{})
+	replies := membership.CallNodes(ctx, c.Router, c.Router.Topology().ListNodes(), nodeTimeout, nodeStatusMethod,
+		&wire.Empty{})
 	overview.Wait()
 
 	for _, node := range result.Nodes {
-		result.AddProblem(node.Health == "lost" && node.ReplicaCount == 0, "gateway %d is lost: restart it or run duplexfs node remove", node.ID)
+		result.AddProblem(node.Health == "lost" &&
+			node.ReplicaCount == 0, "gateway %d is lost: restart it or run duplexfs node remove", node.ID)
 	}
 	isReported := map[statemachine.ShardID]bool{}
 	replies = slices.DeleteFunc(replies, func(reply membership.Reply[nodeStatus]) bool { return reply.Err != nil })
 	for _, reply := range replies {
-		result.AddProblem(!reply.Response.Sync.IsBucketReachable, "gateway %d has no contact with the bucket, or found its versioning suspended", reply.Node)
+		result.AddProblem(!reply.Response.Sync.IsBucketReachable,
+			"gateway %d has no contact with the bucket, or found its versioning suspended", reply.Node)
 		result.addReport(reply.Response)
 		for _, shardStatus := range reply.Response.Sync.Shards {
 			if shardStatus.IsLagKnown {
@@ -159,7 +164,8 @@ func (c *Client) GetStatus(ctx context.Context) *Status {
 			}
 		}
 	}
-	result.AddProblem(result.UnrecoveredCount > 0, "shards that duplexfs recover has not finished: %d", result.UnrecoveredCount)
+	result.AddProblem(result.UnrecoveredCount > 0, "shards that duplexfs recover has not finished: %d",
+		result.UnrecoveredCount)
 	unreportedCount := c.Router.ShardCount() - len(isReported)
 	result.IsBacklogKnown = unreportedCount == 0
 	result.AddProblem(!result.IsBacklogKnown, "shards whose backlog is unknown: %d", unreportedCount)

@@ -43,13 +43,16 @@ func (c *Client) ImportPrefix(ctx context.Context, path string, reportProgress f
 func (c *Client) AwaitAgreement(ctx context.Context, path string) error {
 	causeByStuckKey, err := c.SyncPath(ctx, path, nil)
 	if len(causeByStuckKey) > 0 {
-		return fmt.Errorf("%s (stuck keys: %d)", slices.Min(slices.Collect(maps.Values(causeByStuckKey))), len(causeByStuckKey))
+		return fmt.Errorf("%s (stuck keys: %d)", slices.Min(slices.Collect(maps.Values(causeByStuckKey))),
+			len(causeByStuckKey))
 	}
 	return err
 }
 
 // SyncPath is AwaitAgreement for the keys that are not in the result, which includes skipped.
-func (c *Client) SyncPath(ctx context.Context, path string, skipped map[string]string) (causeByStuckKey map[string]string, err error) {
+func (c *Client) SyncPath(
+	ctx context.Context, path string, skipped map[string]string,
+) (causeByStuckKey map[string]string, err error) {
 	reply, err := CallGateway(ctx, c, path, syncMethod, &syncRequest{path, skipped})
 	if err != nil {
 		return nil, err
@@ -57,7 +60,9 @@ func (c *Client) SyncPath(ctx context.Context, path string, skipped map[string]s
 	return reply.CauseByStuckKey, nil
 }
 
-func (s *Server) serveImport(ctx context.Context, _ *rpc.Conn, request *pathRequest) (*reconcile.ImportProgress, error) {
+func (s *Server) serveImport(
+	ctx context.Context, _ *rpc.Conn, request *pathRequest,
+) (*reconcile.ImportProgress, error) {
 	names, err := parsePath(request.Path)
 	if err != nil {
 		return nil, err

@@ -55,15 +55,18 @@ func (s *Status) Print(output io.Writer) {
 		importLag = "lag unknown"
 	}
 	fmt.Fprintf(output, "Health:\t%s\n", strings.TrimSuffix(s.Condition+": "+strings.Join(s.Problems, "; "), ": "))
-	fmt.Fprintf(output, "Serving:\t%s. %s\nIn sync:\t%s. %s\n", s.Serving.Value, s.Serving.Reason, s.InSync.Value, s.InSync.Reason)
+	fmt.Fprintf(output, "Serving:\t%s. %s\nIn sync:\t%s. %s\n", s.Serving.Value, s.Serving.Reason, s.InSync.Value,
+		s.InSync.Reason)
 	for _, action := range s.Actions {
 		fmt.Fprintf(output, "To do:\t%s\n", action)
 	}
-	fmt.Fprintf(output, "Shards:\t%d of %d healthy, %d replicas each\n", s.ShardCount-s.UnhealthyCount, s.ShardCount, s.ReplicaCount)
+	fmt.Fprintf(output, "Shards:\t%d of %d healthy, %d replicas each\n", s.ShardCount-s.UnhealthyCount, s.ShardCount,
+		s.ReplicaCount)
 	fmt.Fprintf(output, "Cluster version:\t%s\n", s.FormatClusterVersion())
 	fmt.Fprintf(output, "Hosts:\t%s\n", s.FormatFigure("%d", s.HostCount))
 	fmt.Fprintf(output, "Import:\t%s, backlog %s\n", importLag, s.FormatFigure("%d", s.ImportBacklog))
-	fmt.Fprintf(output, "Export:\tlag %s, backlog %s\n", s.FormatFigure("%.1f s", s.ExportLagSeconds), s.FormatFigure("%d", s.ExportBacklog))
+	fmt.Fprintf(output, "Export:\tlag %s, backlog %s\n", s.FormatFigure("%.1f s", s.ExportLagSeconds),
+		s.FormatFigure("%d", s.ExportBacklog))
 	fmt.Fprintf(output, "Moves:\tbacklog %s\n", s.FormatFigure("%d", s.MoveBacklog))
 	fmt.Fprintf(output, "Retained copies:\t%s\n", s.FormatFigure("%s", formatRetention(&s.RetainedCopies)))
 	fmt.Fprintf(output, "State:\t%s\nNot evictable:\t%s\n", s.FormatState(), s.State.formatPinned())
@@ -95,7 +98,8 @@ func (s *Status) Print(output io.Writer) {
 func (p *PathStatus) Print(output io.Writer) {
 	fmt.Fprintf(output, "Key:\t%s\nState:\t%s\n", QuoteText(p.Key), p.State)
 	if !p.IsDirectory && p.State != StateAbsent {
-		fmt.Fprintf(output, "Size:\t%d\nFile version:\t%s\nBucket version:\t%s\n", p.Size, QuoteText(p.FileVersion), QuoteText(p.BucketVersion))
+		fmt.Fprintf(output, "Size:\t%d\nFile version:\t%s\nBucket version:\t%s\n", p.Size, QuoteText(p.FileVersion),
+			QuoteText(p.BucketVersion))
 	}
 }
 
@@ -145,7 +149,8 @@ func (r *CheckReport) Print(output io.Writer) {
 		fmt.Fprintln(output, "KEY\tSTATE\tFILE VERSION\tBUCKET VERSION")
 	}
 	for _, difference := range r.Differences {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", QuoteText(difference.Key), difference.State, QuoteText(difference.FileVersion), QuoteText(difference.BucketVersion))
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", QuoteText(difference.Key), difference.State,
+			QuoteText(difference.FileVersion), QuoteText(difference.BucketVersion))
 	}
 	fmt.Fprintf(output, "Files: %d. Directories: %d (not fully imported: %d). Changes in flight: %d. Differences: %d.\n",
 		r.FileCount, r.DirectoryCount, r.UnlistedCount, r.InFlightCount, r.DifferenceCount)
@@ -169,6 +174,7 @@ func PrintLocks(output io.Writer, locks []Lock) {
 		if lock.IsWaiting {
 			state = "waiting"
 		}
-		fmt.Fprintf(output, "%s\t%d\t%s\t%s\t%s\t%s\n", QuoteText(lock.Host), lock.PID, lock.Mode, lock.Range, state, QuoteText(lock.Path))
+		fmt.Fprintf(output, "%s\t%d\t%s\t%s\t%s\t%s\n", QuoteText(lock.Host), lock.PID, lock.Mode, lock.Range, state,
+			QuoteText(lock.Path))
 	}
 }

@@ -16,19 +16,24 @@ import (
 func TestRecoveryNamesARevocationThatTheSurvivorLacks(t *testing.T) {
 	t.Parallel()
 	auditLog := filepath.Join(t.TempDir(), "audit.log")
-	f := admintest.StartFixture(t, devcluster.Config{Gateways: 3, Stores: 1, GatewayArgs: []string{"--audit-log", auditLog}})
+	f := admintest.StartFixture(t, devcluster.Config{
+		Gateways: 3, Stores: 1, GatewayArgs: []string{"--audit-log", auditLog},
+	})
 	f.RequireCommand("node", "wait")
 	f.Gateways[0].Stop()
 	f.RequireCommand("certificate", "revoke", "--serial", "3fa2190c")
 	f.Gateways[1].Kill()
 	f.Gateways[2].Kill()
 	require.NoError(t, f.Gateways[0].Restart(t.Context()))
-	require.Regexp(t, `enrollment\.revoke .*3fa2190c`, f.RequireCommand("recover", "--lost", "2,3", "--audit-logs", auditLog))
+	require.Regexp(t, `enrollment\.revoke .*3fa2190c`,
+		f.RequireCommand("recover", "--lost", "2,3", "--audit-logs", auditLog))
 }
 
 func TestLostGatewaysAcceptNoSaveBeforeTheyHaveCheckedForTheirRemoval(t *testing.T) {
 	t.Parallel()
-	f := admintest.StartFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1, MountArgs: []string{"--timeout", "15s"}})
+	f := admintest.StartFixture(t, devcluster.Config{
+		Gateways: 3, Stores: 1, Hosts: 1, MountArgs: []string{"--timeout", "15s"},
+	})
 	f.RequireCommand("node", "wait")
 	lost := []*devcluster.Process{f.Gateways[1], f.Gateways[2], f.Hosts[0]}
 	for _, process := range lost {
@@ -54,7 +59,9 @@ func TestLostGatewaysExitWithoutReachingTheRecoveredCluster(t *testing.T) {
 	f.Gateways[0].Kill()
 	f.Gateways[1].Resume()
 	f.Gateways[2].Resume()
-	require.Eventually(t, func() bool { return !f.Gateways[1].IsRunning() && !f.Gateways[2].IsRunning() }, admintest.ConditionTimeout, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return !f.Gateways[1].IsRunning() && !f.Gateways[2].IsRunning()
+	}, admintest.ConditionTimeout, 10*time.Millisecond)
 	require.Contains(t, f.Gateways[1].ReadLogTail(20), "removed from the cluster")
 }
 
@@ -67,7 +74,9 @@ func TestRecoveryStopsLostGatewaysThatRunBehindAPartition(t *testing.T) {
 		require.NoError(t, gateway.SetBlockedPeers(t.Context(), survivingSide, survivingSide))
 	}
 	f.RequireCommand("recover", "--lost", "2,3")
-	require.Eventually(t, func() bool { return !f.Gateways[1].IsRunning() && !f.Gateways[2].IsRunning() }, 10*time.Second, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return !f.Gateways[1].IsRunning() && !f.Gateways[2].IsRunning()
+	}, 10*time.Second, 10*time.Millisecond)
 	f.RunScript(0, "until echo saved >doc; do sleep 0.1; done")
 	f.RequireCommand("sync", "doc")
 	require.Equal(t, map[string]string{"doc": "saved"}, readObjects(f, ""))

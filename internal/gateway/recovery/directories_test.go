@@ -37,7 +37,8 @@ func TestRecoveryGivesAPutThePermissionsOfAnUnexportedFile(t *testing.T) {
 	f.RunScript(0, "echo template >t-changed; echo template >t-opened; chmod 600 t-opened")
 	f.RequireCommand("sync", "/")
 	f.DenyExports("t-")
-	f.RunScript(0, "echo draft >t-created; chown 1001 t-created t-changed; chmod 600 t-created t-changed; chmod 644 t-opened")
+	f.RunScript(0,
+		"echo draft >t-created; chown 1001 t-created t-changed; chmod 600 t-created t-changed; chmod 644 t-opened")
 	loseMajority(f)
 	f.SetStoreFaults(control.Faults{})
 	for _, key := range []string{"t-changed", "t-created", "t-opened"} {

@@ -26,8 +26,12 @@ func (r *recovery) listDisplacedVersions(ctx context.Context) (map[statemachine.
 	})
 }
 
-func (r *recovery) sendDisplacedVersions(ctx context.Context, step recoveryStep, versions map[statemachine.ShardID][]model.ObjectRef) error {
-	return sendBatches(ctx, r, versions, func(batch []model.ObjectRef) recoveryRequest { return recoveryRequest{Step: step, Displaced: batch} }, nil)
+func (r *recovery) sendDisplacedVersions(
+	ctx context.Context, step recoveryStep, versions map[statemachine.ShardID][]model.ObjectRef,
+) error {
+	return sendBatches(ctx, r, versions, func(batch []model.ObjectRef) recoveryRequest {
+		return recoveryRequest{Step: step, Displaced: batch}
+	}, nil)
 }
 
 // keepDisplacedVersions makes a conflict copy of each displaced version that no unexported file refers to or succeeds.
@@ -44,7 +48,9 @@ func (p *exportPlan) keepDisplacedVersions(ctx context.Context, unexported []*su
 	}
 	for shard := range versions {
 		versions[shard] = slices.DeleteFunc(versions[shard], func(version model.ObjectRef) bool {
-			return hasSuccessor[version] || slices.ContainsFunc(p.referrers[version.Key], func(file *survivingFile) bool { return file.Sync.RefersTo(version.Key, version.Version) })
+			return hasSuccessor[version] || slices.ContainsFunc(p.referrers[version.Key], func(file *survivingFile) bool {
+				return file.Sync.RefersTo(version.Key, version.Version)
+			})
 		})
 	}
 	return p.sendDisplacedVersions(ctx, stepKeepDisplaced, versions)
@@ -68,7 +74,8 @@ func (s *Server) readPointers(ctx context.Context, cursor []byte) (versions []mo
 		versions = append(versions, model.ObjectRef{Key: bucket.PointerPrefix + name})
 	}
 	err = admin.RunConcurrently(ctx, versions, func(ctx context.Context, version *model.ObjectRef) (err error) {
-		if *version, err = s.Bucket.ReadPointer(ctx, version.Key); status.Is(err, status.NotFound) || admin.IsKeyRefused(err) {
+		if *version, err = s.Bucket.ReadPointer(ctx, version.Key); status.Is(err, status.NotFound) ||
+			admin.IsKeyRefused(err) {
 			return nil
 		}
 		return err
@@ -77,7 +84,9 @@ func (s *Server) readPointers(ctx context.Context, cursor []byte) (versions []mo
 }
 
 // keepDisplacedVersion skips a version that is still current, which exportPlan protects.
-func (s *Server) keepDisplacedVersion(ctx context.Context, caller shard.RecoveryCaller, version *model.ObjectRef) error {
+func (s *Server) keepDisplacedVersion(
+	ctx context.Context, caller shard.RecoveryCaller, version *model.ObjectRef,
+) error {
 	current, err := s.headRecoveredKey(ctx, version.Key)
 	if err != nil || current.Version == version.Version {
 		return err
@@ -89,9 +98,12 @@ func (s *Server) keepDisplacedVersion(ctx context.Context, caller shard.Recovery
 	return s.copyNoncurrentVersion(ctx, caller, &object.ObjectRef)
 }
 
-func (s *Server) keepDisplacedVersions(ctx context.Context, caller shard.RecoveryCaller, versions []model.ObjectRef) error {
+func (s *Server) keepDisplacedVersions(
+	ctx context.Context, caller shard.RecoveryCaller, versions []model.ObjectRef,
+) error {
 	return admin.RunConcurrently(ctx, versions, func(ctx context.Context, version *model.ObjectRef) error {
 		action := "copy of version " + string(version.Version) + ", whose rename is missing"
-		return reportRefusal(ctx, caller, "displaced "+string(version.Version), version.Key, action, s.keepDisplacedVersion(ctx, caller, version))
+		return reportRefusal(ctx, caller, "displaced "+string(version.Version), version.Key, action,
+			s.keepDisplacedVersion(ctx, caller, version))
 	})
 }

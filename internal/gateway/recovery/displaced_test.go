@@ -56,7 +56,8 @@ func TestRecoveryKeepsAReplacedFileWhoseRenameIsMissing(t *testing.T) {
 func TestRecoveryKeepsAFileWhoseReplacementIsMissing(t *testing.T) {
 	t.Parallel()
 	f := admintest.StartFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
-	f.RunScript(0, "mkdir a b c; for name in a/{known,renamed,twice,overwritten,unlinked} c/moved; do echo $name >$name; done")
+	f.RunScript(0,
+		"mkdir a b c; for name in a/{known,renamed,twice,overwritten,unlinked} c/moved; do echo $name >$name; done")
 	f.RequireCommand("sync", "/")
 	f.DenyExports("b/")
 	const replace = `replace() { echo second >b/tmp; mv b/tmp "$1"; }; `

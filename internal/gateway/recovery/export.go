@@ -47,7 +47,9 @@ type entryExporter struct {
 	result    exportResult
 }
 
-func (s *Server) newExporters(ctx context.Context, caller shard.RecoveryCaller, orders []exportOrder) ([]entryExporter, error) {
+func (s *Server) newExporters(
+	ctx context.Context, caller shard.RecoveryCaller, orders []exportOrder,
+) ([]entryExporter, error) {
 	var exporters []entryExporter
 	err := readUncleared(ctx, caller.Leader, func(view *statemachine.View) {
 		exporters = nil
@@ -60,7 +62,9 @@ func (s *Server) newExporters(ctx context.Context, caller shard.RecoveryCaller, 
 				directory.Prefix = order.Prefix
 				directory.Sync.UncheckedPrefixes = append(directory.Sync.UncheckedPrefixes, order.UncheckedPrefixes...)
 				key := directory.GetKey(order.Location.Name, model.KindFile)
-				exporters = append(exporters, entryExporter{s, caller, &orders[index], entry, directory, key, exportResult{Save: RecoveredSave{Key: key}}})
+				exporters = append(exporters, entryExporter{
+					s, caller, &orders[index], entry, directory, key, exportResult{Save: RecoveredSave{Key: key}},
+				})
 			}
 		}
 	})
@@ -70,15 +74,20 @@ func (s *Server) newExporters(ctx context.Context, caller shard.RecoveryCaller, 
 	return exporters, err
 }
 
-func (s *Server) exportEntries(ctx context.Context, caller shard.RecoveryCaller, orders []exportOrder) (results []exportResult, err error) {
+func (s *Server) exportEntries(
+	ctx context.Context, caller shard.RecoveryCaller, orders []exportOrder,
+) (results []exportResult, err error) {
 	exporters, err := s.newExporters(ctx, caller, orders)
 	if err == nil {
-		err = admin.RunConcurrently(ctx, exporters, func(ctx context.Context, exporter *entryExporter) error { return exporter.exportEntry(ctx) })
+		err = admin.RunConcurrently(ctx, exporters, func(ctx context.Context, exporter *entryExporter) error {
+			return exporter.exportEntry(ctx)
+		})
 	}
 	for index := range exporters {
 		results = append(results, exporters[index].result)
 	}
-	if err == nil && slices.ContainsFunc(results, func(result exportResult) bool { return result.Save.RefusalCause != "" }) {
+	if err == nil &&
+		slices.ContainsFunc(results, func(result exportResult) bool { return result.Save.RefusalCause != "" }) {
 		err = s.probeWrites(ctx)
 	}
 	return results, err
@@ -156,12 +165,15 @@ func (e *entryExporter) backUpObject(ctx context.Context, object *bucket.Object)
 	stat := &source.Snapshot.Stat
 	stat.Kind, stat.Attributes = object.GetAttributes(model.Attributes{Mode: 0o600})
 	stat.Attributes.Mode &= ownerModeMask
-	stat.Inode, stat.ChangeTime = model.InodeID(xxhash.Sum64String(string(version.Version))), object.LastModified.UnixNano()
+	stat.Inode, stat.ChangeTime = model.InodeID(xxhash.Sum64String(string(version.Version))),
+		object.LastModified.UnixNano()
 	setSourceVersion(source, version)
 	if e.result.Backup, err = e.storeCopy(ctx, e.order.Prefix, source, nil); err != nil {
 		return err
 	}
-	row := makeExceptionRow(backupRowPrefix+e.result.Backup.Key, RecoveredSave{Key: version.Key, ConflictKey: e.result.Backup.Key})
+	row := makeExceptionRow(backupRowPrefix+e.result.Backup.Key, RecoveredSave{
+		Key: version.Key, ConflictKey: e.result.Backup.Key,
+	})
 	return storeReportRows(ctx, e.caller, row)
 }
 
@@ -173,7 +185,8 @@ func setSourceVersion(source *namespace.ExportSource, version *model.ObjectRef) 
 	}
 }
 
-// keepRefusedFile leaves the bytes of source at the key of their last export, or else stores them where the store accepts them.
+// keepRefusedFile leaves the bytes of source at the key of their last export, or else stores them where the store
+// accepts them.
 func (e *entryExporter) keepRefusedFile(ctx context.Context, source namespace.ExportSource) (*model.ObjectRef, error) {
 	if version := source.Sync.Source; version != nil && source.Sync.Revision == source.Snapshot.Stat.Revision {
 		if current, err := e.headRecoveredKey(ctx, version.Key); err != nil && !admin.IsKeyRefused(err) {
@@ -198,7 +211,9 @@ func (e *entryExporter) keepReadableParts(ctx context.Context, source namespace.
 	written := source
 	written.Sync.Source, written.Sync.Replaced, written.Sync.Fallbacks, written.Sync.OriginalKey = nil, nil, nil, ""
 	written.Snapshot.Stat.Attributes.Mode &= ownerModeMask
-	written.Snapshot.Extents = slices.DeleteFunc(slices.Clone(source.Snapshot.Extents), func(extent model.Extent) bool { return extent.Object != nil })
+	written.Snapshot.Extents = slices.DeleteFunc(slices.Clone(source.Snapshot.Extents), func(extent model.Extent) bool {
+		return extent.Object != nil
+	})
 	if len(written.Snapshot.Extents) == 0 {
 		return nil
 	}
@@ -211,7 +226,9 @@ func (e *entryExporter) keepReadableParts(ctx context.Context, source namespace.
 }
 
 // storeInNearestDirectory stores a conflict copy in the entry's directory, or in the nearest ancestor that accepts it.
-func (e *entryExporter) storeInNearestDirectory(ctx context.Context, source namespace.ExportSource) (*model.ObjectRef, error) {
+func (e *entryExporter) storeInNearestDirectory(
+	ctx context.Context, source namespace.ExportSource,
+) (*model.ObjectRef, error) {
 	for prefix := e.order.Prefix; ; prefix, _ = keymap.SplitKey(strings.TrimSuffix(prefix, "/")) {
 		if stored, err := e.storeConflictCopy(ctx, prefix, &source); !admin.IsKeyRefused(err) || prefix == "" {
 			return stored, err
@@ -221,7 +238,9 @@ func (e *entryExporter) storeInNearestDirectory(ctx context.Context, source name
 	}
 }
 
-func (e *entryExporter) storeConflictCopy(ctx context.Context, prefix string, source *namespace.ExportSource) (*model.ObjectRef, error) {
+func (e *entryExporter) storeConflictCopy(
+	ctx context.Context, prefix string, source *namespace.ExportSource,
+) (*model.ObjectRef, error) {
 	stored, err := e.storeCopy(ctx, prefix, source, e.entry.ExtendedAttributes)
 	if err == nil {
 		e.result.Save.ConflictKey = stored.Key
@@ -230,23 +249,33 @@ func (e *entryExporter) storeConflictCopy(ctx context.Context, prefix string, so
 }
 
 // storeCopy stores source under the first conflict name in prefix that is vacant or has the same bytes.
-func (e *entryExporter) storeCopy(ctx context.Context, prefix string, source *namespace.ExportSource, attributes []model.ExtendedAttribute) (stored *model.ObjectRef, err error) {
+func (e *entryExporter) storeCopy(
+	ctx context.Context, prefix string, source *namespace.ExportSource, attributes []model.ExtendedAttribute,
+) (stored *model.ObjectRef, err error) {
 	directory := namespace.Directory{Prefix: prefix, KeyLimit: e.directory.KeyLimit}
 	for attempt := 0; stored == nil; attempt++ {
-		if stored, err = e.storeSave(ctx, directory.FormatConflictKey(e.order.Location.Name, source, attempt), source, &model.ObjectRef{}); err != nil {
+		if stored, err = e.storeSave(ctx, directory.FormatConflictKey(e.order.Location.Name, source, attempt), source,
+			&model.ObjectRef{}); err != nil {
 			return nil, err
 		}
 	}
-	conflict := &namespace.Conflict{OriginalPath: keymap.EncodePath(e.key), Host: source.Sync.Host, Cause: causeRecovery, Time: source.Snapshot.Stat.ChangeTime}
+	conflict := &namespace.Conflict{
+		OriginalPath: keymap.EncodePath(e.key), Host: source.Sync.Host, Cause: causeRecovery,
+		Time: source.Snapshot.Stat.ChangeTime,
+	}
 	if prefix != e.order.Prefix {
 		conflict.Cause = namespace.CauseLostDirectory
 	}
-	return stored, storeAnnotations(ctx, e.caller, namespace.Annotation{Path: stored.Key, ExtendedAttributes: attributes, Conflict: conflict})
+	return stored, storeAnnotations(ctx, e.caller, namespace.Annotation{
+		Path: stored.Key, ExtendedAttributes: attributes, Conflict: conflict,
+	})
 }
 
 // storeSave returns the current version of key if that has the bytes of source afterwards, and nil
 // otherwise. It writes only while replaceable, which may be nil, is current.
-func (s *Server) storeSave(ctx context.Context, key string, source *namespace.ExportSource, replaceable *model.ObjectRef) (*model.ObjectRef, error) {
+func (s *Server) storeSave(
+	ctx context.Context, key string, source *namespace.ExportSource, replaceable *model.ObjectRef,
+) (*model.ObjectRef, error) {
 	for {
 		current, err := s.headRecoveredKey(ctx, key)
 		if err != nil {
@@ -264,7 +293,9 @@ func (s *Server) storeSave(ctx context.Context, key string, source *namespace.Ex
 	}
 }
 
-func (s *Server) replaceVersion(ctx context.Context, key string, source *namespace.ExportSource, current *bucket.Object) (*model.ObjectRef, error) {
+func (s *Server) replaceVersion(
+	ctx context.Context, key string, source *namespace.ExportSource, current *bucket.Object,
+) (*model.ObjectRef, error) {
 	upload, err := s.Syncer.PrepareUpload(ctx, key, *source, current.Version)
 	if err == nil {
 		err = s.recordWrite(ctx, keytable.DirectWrite{Key: key})
@@ -277,7 +308,8 @@ func (s *Server) replaceVersion(ctx context.Context, key string, source *namespa
 		return s.Content.Upload(ctx, upload)
 	})
 	if status.Is(err, status.Stale) && !bucket.IsWriteConflict(err) { // The callers repeat a stale write.
-		if next, headErr := s.headRecoveredKey(ctx, key); headErr == nil && bucket.IsSameVersion(&next.ObjectRef, &current.ObjectRef) {
+		if next, headErr := s.headRecoveredKey(ctx, key); headErr == nil &&
+			bucket.IsSameVersion(&next.ObjectRef, &current.ObjectRef) {
 			err = status.Errorf(status.Unsupported, "the store refuses a condition that the key meets: %v", err)
 		}
 	}
@@ -288,7 +320,9 @@ func (s *Server) replaceVersion(ctx context.Context, key string, source *namespa
 }
 
 // hasSameBytes is false if either side is unreadable.
-func (s *Server) hasSameBytes(ctx context.Context, snapshot *model.Snapshot, version *model.ObjectRef) (isEqual bool, err error) {
+func (s *Server) hasSameBytes(
+	ctx context.Context, snapshot *model.Snapshot, version *model.ObjectRef,
+) (isEqual bool, err error) {
 	isEqual = version.Version != "" && version.Size == snapshot.Stat.Size
 	for start := uint64(0); isEqual && start < version.Size; start += chunkref.MaxSize {
 		isEqual, err = s.CompareRange(ctx, snapshot.Extents, version, start, min(start+chunkref.MaxSize, version.Size))
@@ -299,14 +333,16 @@ func (s *Server) hasSameBytes(ctx context.Context, snapshot *model.Snapshot, ver
 	return isEqual, err
 }
 
-// exportMarker makes no conflict copy. If the order of the two markers is unknown, the directory gets the mode bits that both have.
+// exportMarker makes no conflict copy. If the order of the two markers is unknown, the directory gets the mode bits
+// that both have.
 func (e *entryExporter) exportMarker(ctx context.Context, source *namespace.ExportSource) error {
 	for {
 		current, err := e.headRecoveredKey(ctx, e.key)
 		if err != nil {
 			return err
 		}
-		if replaceable := e.order.Replaceable; replaceable == nil || e.order.NeedsBackup || !bucket.IsSameVersion(&current.ObjectRef, replaceable) {
+		if replaceable := e.order.Replaceable; replaceable == nil || e.order.NeedsBackup ||
+			!bucket.IsSameVersion(&current.ObjectRef, replaceable) {
 			if needsWrite, err := e.mergePermissions(ctx, source, current); err != nil {
 				return err
 			} else if !needsWrite {
@@ -321,7 +357,9 @@ func (e *entryExporter) exportMarker(ctx context.Context, source *namespace.Expo
 }
 
 // mergePermissions restricts the marker source to the mode of current, and reports whether it must replace that.
-func (e *entryExporter) mergePermissions(ctx context.Context, source *namespace.ExportSource, current *bucket.Object) (bool, error) {
+func (e *entryExporter) mergePermissions(
+	ctx context.Context, source *namespace.ExportSource, current *bucket.Object,
+) (bool, error) {
 	if current.Version == "" || current.Size > 0 || current.Refusal != nil {
 		return current.Version == "", current.Refusal
 	}
@@ -348,7 +386,8 @@ func (e *entryExporter) mergePermissions(ctx context.Context, source *namespace.
 	return stored.GetPermissions() != attributes.GetPermissions(), nil
 }
 
-// intersectModes returns the mode of a directory that had surviving and whose marker has stored, and its RecoveredSave.LossCause.
+// intersectModes returns the mode of a directory that had surviving and whose marker has stored, and its
+// RecoveredSave.LossCause.
 func intersectModes(surviving, stored model.Attributes) (mode uint32, lossCause string) {
 	return surviving.Mode&stored.Mode | (surviving.Mode|stored.Mode)&syscall.S_ISVTX,
 		fmt.Sprintf("the directory had %d:%d %04o and its marker %d:%d %04o; it keeps the mode bits that both have",
@@ -388,7 +427,8 @@ func (s *Server) deleteIfCurrent(ctx context.Context, version *model.ObjectRef) 
 		if err != nil {
 			return err
 		}
-		if page.IsTruncated || slices.ContainsFunc(page.Versions, func(other bucket.Version) bool { return other.Key != version.Key }) {
+		if page.IsTruncated ||
+			slices.ContainsFunc(page.Versions, func(other bucket.Version) bool { return other.Key != version.Key }) {
 			return status.Errorf(status.NotEmpty, "the marker has the permissions for the keys that remain below it")
 		}
 	}

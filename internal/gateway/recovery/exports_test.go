@@ -64,7 +64,8 @@ func TestRecoveryGivesEachNameItsLastSaveAndPermissions(t *testing.T) {
 	f.RequireCommand("sync", "/")
 	f.DenyExports("t/")
 	f.RunScript(0, `for directory in t/*; do cd $directory
-			echo v2 >doc; mv current previous; mv staging current; rmdir public; mv private public; mv a swap; mv b a; mv swap b; cd ../..
+			echo v2 >doc; mv current previous; mv staging current; rmdir public; mv private public
+			mv a swap; mv b a; mv swap b; cd ../..
 		done`)
 	loseMajority(f)
 	f.SetStoreFaults(control.Faults{})
@@ -74,7 +75,8 @@ func TestRecoveryGivesEachNameItsLastSaveAndPermissions(t *testing.T) {
 	expected := map[string]string{}
 	for index := range 4 {
 		for name, body := range map[string]string{
-			"doc": "v2", "doc.bak": "v1", "current/f": "release2", "previous/f": "release1", "public/doc": "secret", "a": "right", "b": "left",
+			"doc": "v2", "doc.bak": "v1", "current/f": "release2", "previous/f": "release1", "public/doc": "secret",
+			"a": "right", "b": "left",
 		} {
 			expected[fmt.Sprintf("t/%d/%s", index, name)] = body
 		}
@@ -89,7 +91,8 @@ func TestRecoveryMovesSubdirectoriesThatTheWalkHasNotReached(t *testing.T) {
 	t.Parallel()
 	f := admintest.StartFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
 	f.RunScript(0, `mkdir -p t/current/reports; echo old >t/current/reports/doc`)
-	require.NoError(t, unix.Setxattr(filepath.Join(f.Hosts[0].MountPath, "t/current/reports/doc"), "user.case", []byte("17"), 0))
+	require.NoError(t,
+		unix.Setxattr(filepath.Join(f.Hosts[0].MountPath, "t/current/reports/doc"), "user.case", []byte("17"), 0))
 	f.ProgramTimeout = 5 * time.Minute // for a recovery that moves 18,000 objects
 	f.DelayWalk("t/current/")
 	f.RunScript(0, `mv t/current t/previous; mkdir -p t/current/reports; echo new >t/current/reports/doc`)
@@ -105,7 +108,9 @@ func TestRecoveryMovesSubdirectoriesThatTheWalkHasNotReached(t *testing.T) {
 func TestRecoveryReportsRefusedKeysAndKeepsTheirBytes(t *testing.T) {
 	t.Parallel()
 	f := admintest.StartFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
-	f.RunScript(0, `mkdir -p t/denied; mkdir -m 700 t/old; echo moved >t/old/plain; echo source >t/source; echo removed >t/denied/removed`)
+	f.RunScript(0,
+		`mkdir -p t/denied; mkdir -m 700 t/old; echo moved >t/old/plain; echo source >t/source; `+
+			`echo removed >t/denied/removed`)
 	archived := &bucket.Metadata{Headers: map[string]string{"x-amz-storage-class": "GLACIER"}}
 	_, err := f.Bucket.Put(t.Context(), "t/old/archived", archived, bucket.Condition{}, []byte("archived"))
 	require.NoError(t, err)
@@ -129,7 +134,8 @@ func TestRecoveryReportsRefusedKeysAndKeepsTheirBytes(t *testing.T) {
 	require.Equal(t, "t/source", exceptions["t/denied/moved"].SourceKey)
 	require.Equal(t, "t/denied/removed", report.UndeletedKeys[0].Key)
 	require.Equal(t, "moved\nsource\nunexported\n600\n700\n8",
-		f.RunScript(0, `cat t/new/plain t/source "$1"; stat -c %a "$1" t/old; stat -c %s t/old/archived`, exceptions["t/denied/created"].ConflictKey))
+		f.RunScript(0, `cat t/new/plain t/source "$1"; stat -c %a "$1" t/old; stat -c %s t/old/archived`,
+			exceptions["t/denied/created"].ConflictKey))
 }
 
 // interruptRecovery kills duplexfs recover when it begins step.
@@ -171,7 +177,9 @@ func TestInterruptedRecoveryKeepsItsReportAndAllExtendedAttributes(t *testing.T)
 	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
 	require.Len(t, report.Shards, 12)
 	require.Len(t, report.Exceptions, 1)
-	require.Equal(t, map[string]string{"d/raced": "object", report.Exceptions[0].ConflictKey: "file"}, readObjects(f, "d/"))
+	require.Equal(t, map[string]string{
+		"d/raced": "object", report.Exceptions[0].ConflictKey: "file",
+	}, readObjects(f, "d/"))
 	for _, path := range taggedPaths {
 		value := make([]byte, 2)
 		_, err := unix.Getxattr(path, "user.case", value)
@@ -193,7 +201,10 @@ func TestRecoveryKeepsHardLinksAndTheBytesAppendedToAnUnreadableObject(t *testin
 	loseMajority(f)
 	f.Gateways[0].Kill() // its cache can have the object
 	require.NoError(t, f.Gateways[0].Restart(t.Context()))
-	rule := control.Rule{Action: control.Deny, Operations: []string{"GetObject", "HeadObject"}, KeyPrefix: "t/unreadable", AccessKeys: []string{f.Gateways[0].AccessKey}}
+	rule := control.Rule{
+		Action: control.Deny, Operations: []string{"GetObject", "HeadObject"}, KeyPrefix: "t/unreadable",
+		AccessKeys: []string{f.Gateways[0].AccessKey},
+	}
 	f.SetStoreFaults(control.Faults{Rules: []control.Rule{rule}})
 
 	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")

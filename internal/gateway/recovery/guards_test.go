@@ -45,10 +45,15 @@ func TestRecoveryKeepsAnExportOfItsOwnThatAPutReplaces(t *testing.T) {
 	f.RunScript(0, "echo save >t/doc; rm t/unlinked")
 	loseMajority(f)
 	// The delete follows the export, and keeps the recovery from ending before the PUT.
-	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Throttle, Operations: []string{"DeleteObject"}, KeyPrefix: "t/"}}})
+	f.SetStoreFaults(control.Faults{
+		Rules: []control.Rule{{Action: control.Throttle, Operations: []string{"DeleteObject"}, KeyPrefix: "t/"}},
+	})
 	var group errgroup.Group
 	group.Go(func() error { _, err := f.RunCommand("recover", "--lost", "2,3"); return err })
-	require.Eventually(t, func() bool { _, err := f.Bucket.Head(t.Context(), "t/doc", ""); return err == nil }, admintest.ConditionTimeout, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		_, err := f.Bucket.Head(t.Context(), "t/doc", "")
+		return err == nil
+	}, admintest.ConditionTimeout, 10*time.Millisecond)
 	f.PutObject("t/doc", "object")
 	f.SetStoreFaults(control.Faults{})
 	require.NoError(t, group.Wait())
@@ -66,7 +71,15 @@ func TestRecoveryKeepsAPutThatADirectorySwapReplaces(t *testing.T) {
 	f.RequireCommand("sync", "/")
 	f.PutObject("t/live/doc", "object")
 	f.RequireCommand("sync", "/")
-	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Throttle, Operations: []string{"HeadObject", "DeleteObject", "DeleteObjects", "CopyObject", "PutObject"}, KeyPrefix: "t/live/doc"}}})
+	f.SetStoreFaults(control.Faults{
+		Rules: []control.Rule{
+			{
+				Action: control.Throttle, Operations: []string{
+					"HeadObject", "DeleteObject", "DeleteObjects", "CopyObject", "PutObject",
+				}, KeyPrefix: "t/live/doc",
+			},
+		},
+	})
 	f.RunScript(0, "rm -r t/live; mv t/stage t/live")
 	recoverWithoutFaults(f)
 	require.Equal(t, "staged", readObjects(f, "t/")["t/live/doc"])
@@ -106,7 +119,8 @@ func TestRecoveryMovesThePermissionsOfOlderVersions(t *testing.T) {
 	metadata := &bucket.Metadata{}
 	metadata.SetAttributes(model.KindFile, model.Attributes{Mode: 0o600, UID: 1001, GID: 1001})
 	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
-	_, err := f.Bucket.Put(t.Context(), unlisted+"/open/doc", metadata, bucket.Condition{Unconditional: true}, []byte("first"))
+	_, err := f.Bucket.Put(t.Context(), unlisted+"/open/doc", metadata, bucket.Condition{Unconditional: true},
+		[]byte("first"))
 	require.NoError(t, err)
 	f.PutObject(unlisted+"/open/doc", "private")
 	f.DenyExports(unlisted)
@@ -134,7 +148,9 @@ func TestRecoveryMovesNoObjectThatWasDeletedBeforeTheRename(t *testing.T) {
 	f.SetStoreFaults(control.Faults{Feed: lostFeed})
 	_, err := f.Bucket.Delete(t.Context(), "t/open/deleted", bucket.Condition{Unconditional: true})
 	require.NoError(t, err)
-	f.SetStoreFaults(control.Faults{Feed: lostFeed, Rules: []control.Rule{{Action: control.Throttle, KeySuffix: "/deleted"}}})
+	f.SetStoreFaults(control.Faults{
+		Feed: lostFeed, Rules: []control.Rule{{Action: control.Throttle, KeySuffix: "/deleted"}},
+	})
 	f.RunScript(0, "mv t/open t/closed")
 	recoverWithoutFaults(f)
 	require.NotContains(t, readObjects(f, "t/closed/deleted"), "t/closed/deleted")
@@ -182,7 +198,9 @@ func TestReplacementThatSpansARecoveryKeepsAPut(t *testing.T) {
 func TestServerErrorsOfOneKeyDoNotBlockARecovery(t *testing.T) {
 	t.Parallel()
 	f := admintest.StartFixture(t, threeGateways)
-	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Fail, Operations: []string{"PutObject"}, KeySuffix: "damaged"}}})
+	f.SetStoreFaults(control.Faults{
+		Rules: []control.Rule{{Action: control.Fail, Operations: []string{"PutObject"}, KeySuffix: "damaged"}},
+	})
 	f.RunScript(0, "echo save >damaged")
 	loseMajority(f)
 	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
@@ -230,5 +248,6 @@ func TestUploadThatSpansARestoreIsKept(t *testing.T) {
 	f.RequireCommand("restore", "doc", "--version", string(first.Version))
 	completeUpload()
 	admintest.WaitForReport(f, func(conflicts []admin.Conflict) bool { return len(conflicts) > 0 }, "conflicts", "list")
-	require.ElementsMatch(t, []string{"first", "object:doc"}, strings.Fields(f.RunScript(0, "for name in doc*; do cat $name; echo; done")))
+	require.ElementsMatch(t, []string{"first", "object:doc"},
+		strings.Fields(f.RunScript(0, "for name in doc*; do cat $name; echo; done")))
 }

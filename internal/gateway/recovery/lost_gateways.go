@@ -24,14 +24,16 @@ import (
 // removalDelay is how long a recovery lets the lost gateways find their objects, or lose their contact with the bucket.
 const removalDelay = bucket.MaxContactAge
 
-// formatRemovalKey includes the name of the certificate authority, because a later cluster on the bucket reuses node ids.
+// formatRemovalKey includes the name of the certificate authority, because a later cluster on the bucket reuses node
+// ids.
 func formatRemovalKey(authorityName string, node membership.NodeID) string {
 	return fmt.Sprintf("%sremoved/%s-%d", bucket.ReservedPrefix, strings.ReplaceAll(authorityName, " ", "-"), node)
 }
 
 // announceRemovals covers both authorities of a rotation.
 func (s *Server) announceRemovals(ctx context.Context, nodes []membership.NodeID) error {
-	for block, rest := pem.Decode(s.Node.Router().Credentials().AuthorityPEM()); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(
+		s.Node.Router().Credentials().AuthorityPEM()); block != nil; block, rest = pem.Decode(rest) {
 		authority, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			return err

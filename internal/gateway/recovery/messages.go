@@ -8,7 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple recoveryRequest recoveryReply inspectedKey exportOrder permissionOrder exportResult RecoveredSave UndeletedKey
+//msgp:vartuple recoveryRequest recoveryReply inspectedKey exportOrder permissionOrder
+//msgp:vartuple exportResult RecoveredSave UndeletedKey
 //msgp:replace statemachine.ShardID with:uint32
 
 // recoveryStep is one step of Client.Recover on one shard. Each can be repeated.
@@ -93,7 +94,8 @@ type inspectedKey struct {
 	IsUnlinked bool
 	IsLate     bool
 	Owner      *keytable.Owner
-	// UnknownDeleteTime is the result of engine.Engine.FindUnknownDelete in Unix nanoseconds, or 0. It does not depend on IsKnown.
+	// UnknownDeleteTime is the result of engine.Engine.FindUnknownDelete in Unix nanoseconds, or 0. It does not depend on
+	// IsKnown.
 	UnknownDeleteTime int64
 	// LastImport and ExportedInode, the History.Inode of the record, do not depend on IsKnown either.
 	LastImport    *keytable.LastImport

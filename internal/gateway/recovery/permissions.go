@@ -61,7 +61,9 @@ func (p *exportPlan) storePermissions(ctx context.Context) error {
 }
 
 // runPermissionOrders returns the orders for the next pages and for the subdirectories.
-func (s *Server) runPermissionOrders(ctx context.Context, caller shard.RecoveryCaller, orders []permissionOrder) (next []permissionOrder, err error) {
+func (s *Server) runPermissionOrders(
+	ctx context.Context, caller shard.RecoveryCaller, orders []permissionOrder,
+) (next []permissionOrder, err error) {
 	var mutex sync.Mutex
 	var files []unstoredPermissions
 	if err := admin.RunConcurrently(ctx, orders, func(ctx context.Context, order *permissionOrder) error {
@@ -70,12 +72,15 @@ func (s *Server) runPermissionOrders(ctx context.Context, caller shard.RecoveryC
 			marker := namespace.LoadMarker(view, order.Directory)
 			hasMarker = marker != nil && !marker.NeedsMetadata
 			awaitsMarker = order.Permissions != nil && namespace.AwaitsMarker(view, order.Directory)
-			page = bucketsync.ReadSummaries(view, &bucketsync.SummaryQuery{Directory: order.Directory, After: order.After, Limit: permissionPageLength})
+			page = bucketsync.ReadSummaries(view, &bucketsync.SummaryQuery{
+				Directory: order.Directory, After: order.After, Limit: permissionPageLength,
+			})
 		}); err != nil {
 			return err
 		}
 		if order.Directory == model.RootParent {
-			if err := reportRefusal(ctx, caller, "permissions", "/", "store the permissions of the root", s.updateRootPermissions(ctx, caller)); err != nil {
+			if err := reportRefusal(ctx, caller, "permissions", "/", "store the permissions of the root",
+				s.updateRootPermissions(ctx, caller)); err != nil {
 				return err
 			}
 		}
@@ -109,19 +114,25 @@ type unstoredPermissions struct {
 	isUnverified bool
 }
 
-func (s *Server) selectExposedEntries(order *permissionOrder, page *bucketsync.EntrySummaries) (files []unstoredPermissions, next []permissionOrder) {
+func (s *Server) selectExposedEntries(
+	order *permissionOrder, page *bucketsync.EntrySummaries,
+) (files []unstoredPermissions, next []permissionOrder) {
 	defaults := s.Syncer.GetDefaults()
 	if order.Inherited != nil {
 		defaults = defaults.InheritFrom(*order.Inherited)
 	}
 	for _, entry := range page.Entries {
-		if entry.Stat.Revision == entry.Stat.ImportRevision { // A file that was renamed away and back has an author, but no export.
+		// A file that was renamed away and back has an author, but no export.
+		if entry.Stat.Revision == entry.Stat.ImportRevision {
 			entry.Sync.Host = ""
 		}
 		permissions, isUnstored := entry.Stat.Attributes.GetPermissions(), defaults.NeedsProtection(&entry)
 		isUnstored = isUnstored || engine.IsUnverified(&entry) && permissions.IsExposedBy(defaults.File)
 		if entry.Stat.Kind == model.KindDirectory {
-			child := permissionOrder{Directory: entry.Stat.Inode, Location: entry.Location, Inherited: order.Inherited, NeedsMarker: isUnstored, Permissions: &permissions}
+			child := permissionOrder{
+				Directory: entry.Stat.Inode, Location: entry.Location, Inherited: order.Inherited, NeedsMarker: isUnstored,
+				Permissions: &permissions,
+			}
 			if isUnstored {
 				child.Inherited = &permissions
 			}
@@ -139,12 +150,15 @@ func (s *Server) selectExposedEntries(order *permissionOrder, page *bucketsync.E
 	return files, next
 }
 
-func (s *Server) storeDirectoryPermissions(ctx context.Context, caller shard.RecoveryCaller, order *permissionOrder) error {
+func (s *Server) storeDirectoryPermissions(
+	ctx context.Context, caller shard.RecoveryCaller, order *permissionOrder,
+) error {
 	if order.Directory == model.RootDirectory {
 		return s.Syncer.StoreFirstRootPermissions(ctx, *order.Inherited)
 	}
 	// A marker would restore a directory whose keys have all been deleted or moved.
-	if page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: order.Prefix, Limit: 1}); err != nil && !admin.IsKeyRefused(err) {
+	if page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: order.Prefix, Limit: 1}); err != nil &&
+		!admin.IsKeyRefused(err) {
 		return err
 	} else if err == nil && len(page.Versions) == 0 && !page.IsTruncated {
 		return nil
@@ -152,8 +166,9 @@ func (s *Server) storeDirectoryPermissions(ctx context.Context, caller shard.Rec
 	return s.storeKeyPermissions(ctx, caller, &unstoredPermissions{key: order.Prefix, permissions: *order.Inherited})
 }
 
-// updateRootPermissions exports a change of the root that the bucket lacks. If its shard is behind, the bucket can have a
-// later one instead. Only wall clocks order the two, so they select the owner, and the root keeps the mode bits that both have.
+// updateRootPermissions exports a change of the root that the bucket lacks. If its shard is behind, the bucket can have
+// a later one instead. Only wall clocks order the two, so they select the owner, and the root keeps the mode bits that
+// both have.
 func (s *Server) updateRootPermissions(ctx context.Context, caller shard.RecoveryCaller) error {
 	var root *namespace.Entry
 	var suspension *statemachine.Suspension
@@ -186,8 +201,11 @@ func (s *Server) updateRootPermissions(ctx context.Context, caller shard.Recover
 	return s.Syncer.ReplaceRootPermissions(ctx, permissions)
 }
 
-// storeKeyPermissions reports a key that the store refuses. The entry of such a file gets its permissions from an annotation.
-func (s *Server) storeKeyPermissions(ctx context.Context, caller shard.RecoveryCaller, unstored *unstoredPermissions) error {
+// storeKeyPermissions reports a key that the store refuses. The entry of such a file gets its permissions from an
+// annotation.
+func (s *Server) storeKeyPermissions(
+	ctx context.Context, caller shard.RecoveryCaller, unstored *unstoredPermissions,
+) error {
 	isOutdated, refusal := s.hasLaterPermissions(ctx, unstored.key, unstored.source)
 	if refusal == nil && !isOutdated && unstored.isUnverified {
 		version := &bucket.Version{Object: bucket.Object{ObjectRef: *unstored.source}}
@@ -279,8 +297,8 @@ func (s *Server) addPermissions(ctx context.Context, key string, permissions mod
 	}
 }
 
-// protectReplacement gives the permissions of source to an object write that keeps its key, as the import of that write would.
-// The entry can be outdated, so the object gets no mode bit that its older versions withhold.
+// protectReplacement gives the permissions of source to an object write that keeps its key, as the import of that write
+// would. The entry can be outdated, so the object gets no mode bit that its older versions withhold.
 func (e *entryExporter) protectReplacement(ctx context.Context, source *namespace.ExportSource) error {
 	if source.NeedsMetadata || source.Snapshot.Stat.Kind != model.KindFile {
 		return nil

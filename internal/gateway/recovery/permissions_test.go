@@ -28,7 +28,8 @@ func recoverUnstoredPermissions(t *testing.T, refusesRecords bool) {
 	unchanged := []model.ObjectRef{f.PutObject("closed/doc", "private"), f.PutObject("opened/doc", "private")}
 	f.DenyPermissionRecords() // So only the recovery can store them.
 	f.PutArchivedObject("opened/archived")
-	_, err := f.Bucket.Delete(t.Context(), reconcile.RootKey, bucket.Condition{Unconditional: true}) // as in cluster version 2
+	// as in cluster version 2
+	_, err := f.Bucket.Delete(t.Context(), reconcile.RootKey, bucket.Condition{Unconditional: true})
 	require.NoError(t, err)
 	f.RequireCommand("sync", "/")
 	f.RequireCommand("node", "wait")

@@ -75,7 +75,8 @@ func newExportPlan(run *recovery) *exportPlan {
 	return &exportPlan{
 		recovery: run, tree: directoryTree{}, keys: map[string]*inspectedKey{}, files: map[model.InodeID][]*survivingFile{},
 		referrers: map[string][]*survivingFile{}, formerShards: map[model.InodeID][]statemachine.ShardID{},
-		replacers: map[model.InodeID]model.InodeID{}, isFinal: map[string]bool{}, exported: map[statemachine.ShardID][]model.ObjectRef{},
+		replacers: map[model.InodeID]model.InodeID{}, isFinal: map[string]bool{},
+		exported: map[statemachine.ShardID][]model.ObjectRef{},
 	}
 }
 
@@ -91,7 +92,9 @@ func (p *exportPlan) exportSaves(ctx context.Context) error {
 			}
 		}
 	}
-	err := sendBatches(ctx, p.recovery, uninspected, func(keys []string) recoveryRequest { return recoveryRequest{Step: stepInspectKeys, Keys: keys} }, p.addKeys)
+	err := sendBatches(ctx, p.recovery, uninspected, func(keys []string) recoveryRequest {
+		return recoveryRequest{Step: stepInspectKeys, Keys: keys}
+	}, p.addKeys)
 	if err != nil {
 		return err
 	}
@@ -121,7 +124,9 @@ func (p *exportPlan) addKeys(_ *recoveryRequest, reply *recoveryReply) {
 
 // scanShards reads the directories, marked keys and files of all shards, and stores their annotations.
 func (p *exportPlan) scanShards(ctx context.Context) error {
-	err := p.callShards(ctx, recoveryRequest{Step: stepScanDirectories}, func(_ *recoveryRequest, reply *recoveryReply) { p.tree.addRemainder(&reply.Remainder) })
+	err := p.callShards(ctx, recoveryRequest{Step: stepScanDirectories}, func(_ *recoveryRequest, reply *recoveryReply) {
+		p.tree.addRemainder(&reply.Remainder)
+	})
 	if err == nil {
 		err = p.callShards(ctx, recoveryRequest{Step: stepInspectMarkedKeys}, p.addKeys)
 	}
@@ -210,7 +215,9 @@ func (p *exportPlan) selectUnexportedFiles() (pending []*survivingFile) {
 	for _, files := range p.files {
 		for _, file := range files {
 			key := p.keys[file.key]
-			latest := slices.MaxFunc(files, func(left, right *survivingFile) int { return cmp.Compare(left.RenameCount, right.RenameCount) })
+			latest := slices.MaxFunc(files, func(left, right *survivingFile) int {
+				return cmp.Compare(left.RenameCount, right.RenameCount)
+			})
 			switch isRenamed := !file.HasOtherNames && latest.RenameCount > file.RenameCount; {
 			case isRenamed && latest.Revision == file.Revision:
 			case file.Sync.HasExported(file.key, file.Change) && !key.IsLate:
@@ -283,13 +290,18 @@ func (p *exportPlan) precedesFile(key *inspectedKey, file *survivingFile) bool {
 
 // runExportPass exports at most one of pending to each key, and returns the others. With isOrdered it also
 // defers each file whose key has a version that is still needed.
-func (p *exportPlan) runExportPass(ctx context.Context, pending []*survivingFile, isOrdered bool) (deferred []*survivingFile, err error) {
-	orders, fileAt, isTaken := map[statemachine.ShardID][]exportOrder{}, map[model.Location]*survivingFile{}, map[string]bool{}
+func (p *exportPlan) runExportPass(
+	ctx context.Context, pending []*survivingFile, isOrdered bool,
+) (deferred []*survivingFile, err error) {
+	orders := map[statemachine.ShardID][]exportOrder{}
+	fileAt := map[model.Location]*survivingFile{}
+	isTaken := map[string]bool{}
 	for _, file := range pending {
 		key, order := p.keys[file.key], p.makeOrder(file.File.Location)
 		if !p.isFinal[file.key] && p.precedesFile(key, file) {
 			order.Replaceable, order.LastImport, order.ExportedInode = &key.Current, key.LastImport, key.ExportedInode
-			order.NeedsBackup = key.Current.Version != "" && !p.isUnlinked(key) && !p.isStoredElsewhere(key) && !slices.Contains(p.listSuccessors(key), file)
+			order.NeedsBackup = key.Current.Version != "" && !p.isUnlinked(key) && !p.isStoredElsewhere(key) &&
+				!slices.Contains(p.listSuccessors(key), file)
 		}
 		if isTaken[file.key] || order.NeedsBackup && isOrdered {
 			deferred = append(deferred, file)
@@ -300,11 +312,12 @@ func (p *exportPlan) runExportPass(ctx context.Context, pending []*survivingFile
 		orders[file.getShard()] = append(orders[file.getShard()], order)
 	}
 	makeRequest := func(orders []exportOrder) recoveryRequest { return recoveryRequest{Step: stepExport, Orders: orders} }
-	return deferred, sendBatches(ctx, p.recovery, orders, makeRequest, func(request *recoveryRequest, reply *recoveryReply) {
-		for index, result := range reply.Results {
-			p.addResult(fileAt[request.Orders[index].Location], &result)
-		}
-	})
+	return deferred, sendBatches(ctx, p.recovery, orders, makeRequest,
+		func(request *recoveryRequest, reply *recoveryReply) {
+			for index, result := range reply.Results {
+				p.addResult(fileAt[request.Orders[index].Location], &result)
+			}
+		})
 }
 
 func (p *exportPlan) addResult(file *survivingFile, result *exportResult) {
@@ -333,7 +346,9 @@ func (p *exportPlan) deleteObsolete(ctx context.Context) error {
 	for _, backup := range p.backups {
 		if p.isStoredElsewhere(backup.original) {
 			obsolete = append(obsolete, backup.copy)
-			obsoleteRows[backup.shard] = append(obsoleteRows[backup.shard], namespace.ReportRow{Name: backupRowPrefix + backup.copy.Key})
+			obsoleteRows[backup.shard] = append(obsoleteRows[backup.shard], namespace.ReportRow{
+				Name: backupRowPrefix + backup.copy.Key,
+			})
 		}
 	}
 	for _, version := range obsolete {
@@ -366,7 +381,9 @@ func (p *exportPlan) listObsoleteVersions() []model.ObjectRef {
 		case p.isUnlinked(key) || p.isStoredElsewhere(key):
 			obsolete[key.Current] = true
 		case key.IsReleased:
-			p.report.UndeletedKeys = append(p.report.UndeletedKeys, UndeletedKey{name, "its file was renamed or replaced, and the result can be among the missing changes"})
+			p.report.UndeletedKeys = append(p.report.UndeletedKeys, UndeletedKey{
+				name, "its file was renamed or replaced, and the result can be among the missing changes",
+			})
 		}
 	}
 	for _, files := range p.referrers {

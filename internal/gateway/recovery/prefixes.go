@@ -34,7 +34,10 @@ func (t directoryTree) addRemainder(remainder *namespace.Remainder) {
 	}
 	for _, directory := range remainder.Directories {
 		node := t.addLocation(directory.GetRef(), directory.RenameCount)
-		node.prefix, node.order, node.walkCount, node.hasRecord = directory.Prefix, directory.Sync.Order, directory.Sync.WalkCount, true
+		node.prefix = directory.Prefix
+		node.order = directory.Sync.Order
+		node.walkCount = directory.Sync.WalkCount
+		node.hasRecord = true
 		node.uncheckedPrefixes = directory.Sync.UncheckedPrefixes
 	}
 }
@@ -63,7 +66,8 @@ func (t directoryTree) resolvePrefixes() (moved []model.InodeID) {
 			if !resolvePrefix(node.location.Directory) {
 				return false
 			}
-			isAheadOfParent := parent.hasRecord && node.order.IsAfter(namespace.PrefixOrder{RenameCount: node.renameCount, ParentWalkCount: parent.walkCount})
+			isAheadOfParent := parent.hasRecord &&
+				node.order.IsAfter(namespace.PrefixOrder{RenameCount: node.renameCount, ParentWalkCount: parent.walkCount})
 			if prefix := parent.prefix + keymap.DecodeName(node.location.Name) + "/"; prefix != node.prefix && !isAheadOfParent {
 				node.prefix, moved = prefix, append(moved, id)
 				for _, unchecked := range slices.Concat(parent.uncheckedPrefixes, parent.pendingPrefixes) {

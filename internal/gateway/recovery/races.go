@@ -64,12 +64,15 @@ func (s *Server) recordSaves(ctx context.Context, caller shard.RecoveryCaller, v
 
 // recordWrite runs keytable.RecordDirectWrite on the suspended shard of the key.
 func (s *Server) recordWrite(ctx context.Context, write keytable.DirectWrite) error {
-	request := &recoveryRequest{Shard: keytable.GetShard(write.Key, s.Node.ShardCount()), Step: stepRecordWrite, Write: write}
+	request := &recoveryRequest{
+		Shard: keytable.GetShard(write.Key, s.Node.ShardCount()), Step: stepRecordWrite, Write: write,
+	}
 	_, err := membership.CallShard(ctx, s.Node.Router(), request.Shard, recoveryMethod, request)
 	return err
 }
 
-// keepUnseenImport makes a conflict copy of the last object write of the key, as an export of source does if its writer cannot have seen it.
+// keepUnseenImport makes a conflict copy of the last object write of the key, as an export of source does if its writer
+// cannot have seen it.
 func (e *entryExporter) keepUnseenImport(ctx context.Context, source *namespace.ExportSource) error {
 	record := &keytable.Record{LastImport: e.order.LastImport, History: &keytable.History{Inode: e.order.ExportedInode}}
 	object, err := e.Syncer.FindUnseenImport(ctx, e.key, record, source)
@@ -79,16 +82,20 @@ func (e *entryExporter) keepUnseenImport(ctx context.Context, source *namespace.
 	return e.newCopyExporter(e.caller, e.key).backUpObject(ctx, object)
 }
 
-// reportRefusal stores err, the result of action on key, in the report if a retry would not change it. Otherwise it returns err.
+// reportRefusal stores err, the result of action on key, in the report if a retry would not change it. Otherwise it
+// returns err.
 func reportRefusal(ctx context.Context, caller shard.RecoveryCaller, rowPrefix, key, action string, err error) error {
 	if admin.IsKeyRefused(err) || status.Is(err, status.NotFound) || status.Is(err, status.DataLoss) {
-		return storeReportRows(ctx, caller, makeExceptionRow(rowPrefix+" "+key, RecoveredSave{Key: key, RefusalCause: action + ": " + err.Error()}))
+		return storeReportRows(ctx, caller,
+			makeExceptionRow(rowPrefix+" "+key, RecoveredSave{Key: key, RefusalCause: action + ": " + err.Error()}))
 	}
 	return err
 }
 
 // copyNoncurrentVersion stores version as a conflict copy beside its key, and reports that.
-func (s *Server) copyNoncurrentVersion(ctx context.Context, caller shard.RecoveryCaller, version *model.ObjectRef) error {
+func (s *Server) copyNoncurrentVersion(
+	ctx context.Context, caller shard.RecoveryCaller, version *model.ObjectRef,
+) error {
 	return s.newCopyExporter(caller, version.Key).backUpVersion(ctx, version)
 }
 
@@ -96,7 +103,8 @@ func (s *Server) copyNoncurrentVersion(ctx context.Context, caller shard.Recover
 func (s *Server) newCopyExporter(caller shard.RecoveryCaller, key string) *entryExporter {
 	prefix, component := keymap.SplitKey(key)
 	return &entryExporter{
-		Server: s, caller: caller, key: key, order: &exportOrder{Location: model.Location{Name: keymap.EncodeFileName(component)}, Prefix: prefix},
+		Server: s, caller: caller, key: key,
+		order:     &exportOrder{Location: model.Location{Name: keymap.EncodeFileName(component)}, Prefix: prefix},
 		directory: &namespace.Directory{Prefix: prefix, KeyLimit: keymap.MaxKeyBytes - len(s.Bucket.GetPrefix())},
 	}
 }

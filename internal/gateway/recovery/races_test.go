@@ -32,7 +32,9 @@ func startUpload(f *admintest.Fixture, key string) (completeUpload func()) {
 
 func TestRecoveryKeepsTheLosersOfPendingRaces(t *testing.T) {
 	t.Parallel()
-	f := admintest.StartFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1, GatewayArgs: []string{"--race-window", "5m"}})
+	f := admintest.StartFixture(t, devcluster.Config{
+		Gateways: 3, Stores: 1, Hosts: 1, GatewayArgs: []string{"--race-window", "5m"},
+	})
 	completeEarly, completeLate := startUpload(f, "b/early"), startUpload(f, "c/late")
 	f.RunScript(0, "mkdir a b c; for path in a/put b/early c/late; do echo save:$path >$path; done")
 	f.RequireCommand("sync", "/")
@@ -67,7 +69,9 @@ func TestRecoveryDoesNotRepeatAnExportThatWasDeletedSince(t *testing.T) {
 
 	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
 	require.Len(t, report.Exceptions, 2)
-	require.ElementsMatch(t, []string{"done", report.Exceptions[0].ConflictKey, report.Exceptions[1].ConflictKey}, slices.Collect(maps.Keys(readObjects(f, ""))))
+	require.ElementsMatch(t, []string{
+		"done", report.Exceptions[0].ConflictKey, report.Exceptions[1].ConflictKey,
+	}, slices.Collect(maps.Keys(readObjects(f, ""))))
 }
 
 func TestRecoveryCopyInAnAncestorCannotReplaceAnUnrelatedFile(t *testing.T) {

@@ -35,7 +35,8 @@ const (
 	documentFormat     = "document %d revision %d"
 )
 
-// documentWorker replaces and moves the documents of one tree, and renames its directories. It never removes a document.
+// documentWorker replaces and moves the documents of one tree, and renames its directories. It never removes a
+// document.
 type documentWorker struct {
 	random          *rand.Rand
 	mountPath, root string
@@ -52,7 +53,8 @@ func parseDocument(body string) (document, revision int, err error) {
 
 func (w *documentWorker) chooseVacantKey() string {
 	for {
-		key := fmt.Sprintf("%s%s/%d/doc%d", w.root, w.directories[w.random.IntN(len(w.directories)-1)], w.random.IntN(2), w.random.IntN(3))
+		key := fmt.Sprintf("%s%s/%d/doc%d", w.root, w.directories[w.random.IntN(len(w.directories)-1)], w.random.IntN(2),
+			w.random.IntN(3))
 		if w.bodies[key] == "" {
 			return key
 		}
@@ -100,7 +102,8 @@ func createDocuments(f *admintest.Fixture) (workers []*documentWorker) {
 	var group errgroup.Group
 	for index := range workerCount {
 		worker := &documentWorker{
-			rand.New(rand.NewPCG(seed, uint64(index))), f.Hosts[0].MountPath, fmt.Sprintf("t/%d/", index), []string{"a", "b", "c", "d"}, map[string]string{},
+			rand.New(rand.NewPCG(seed, uint64(index))), f.Hosts[0].MountPath, fmt.Sprintf("t/%d/", index),
+			[]string{"a", "b", "c", "d"}, map[string]string{},
 		}
 		workers = append(workers, worker)
 		group.Go(func() (err error) {
@@ -159,7 +162,8 @@ func readLatestRevisions(f *admintest.Fixture) map[int]int {
 func findLostRevisions(before, after map[int]int) (err error) {
 	for document, revision := range before {
 		if after[document] < revision {
-			err = errors.Join(err, fmt.Errorf("document %d has revision %d, expected at least %d", document, after[document], revision))
+			err = errors.Join(err,
+				fmt.Errorf("document %d has revision %d, expected at least %d", document, after[document], revision))
 		}
 	}
 	return err
@@ -178,7 +182,9 @@ func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := admintest.StartFixture(t, devcluster.Config{Gateways: testCase.gatewayCount, Stores: 1, Hosts: 1, GatewayArgs: []string{"--replicas", "3"}})
+			f := admintest.StartFixture(t, devcluster.Config{
+				Gateways: testCase.gatewayCount, Stores: 1, Hosts: 1, GatewayArgs: []string{"--replicas", "3"},
+			})
 			ctx, stopWorkers := context.WithCancel(t.Context())
 			var group sync.WaitGroup
 			var operationCount atomic.Int64
@@ -191,7 +197,9 @@ func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) 
 			}
 			waitForOperations := func() {
 				limit := operationCount.Load() + 400
-				require.Eventually(t, func() bool { return operationCount.Load() > limit }, admintest.ConditionTimeout, time.Millisecond)
+				require.Eventually(t, func() bool {
+					return operationCount.Load() > limit
+				}, admintest.ConditionTimeout, time.Millisecond)
 			}
 			if waitForOperations(); testCase.isOutdated {
 				f.Gateways[0].Kill()
@@ -209,14 +217,16 @@ func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) 
 			f.DenyExports("t/") // shards that keep their majority would change the bucket while it is read
 			f.WaitForStatusText("shards without a leader")
 			beforeRecovery := readLatestRevisions(f)
-			// Shards that keep their majority export until they are suspended. This run suspends them, and fails at its first write.
+			// Shards that keep their majority export until they are suspended. This run suspends them, and fails at its first
+			// write.
 			f.DenyExports(".duplexfs/removed/")
 			f.RequireCommandError("run duplexfs recover again", "recover", "--lost", testCase.lost)
 			atSuspension := readLatestRevisions(f)
 			f.SetStoreFaults(control.Faults{})
 
 			report := admintest.GetReport[recovery.Report](f, "recover", "--lost", testCase.lost)
-			t.Logf("documents in the bucket: %d, exported: %d, exceptions: %d, undeleted: %d", len(atSuspension), report.ExportedCount, len(report.Exceptions), len(report.UndeletedKeys))
+			t.Logf("documents in the bucket: %d, exported: %d, exceptions: %d, undeleted: %d", len(atSuspension),
+				report.ExportedCount, len(report.Exceptions), len(report.UndeletedKeys))
 			after := readLatestRevisions(f)
 			assert.NoError(t, findLostRevisions(atSuspension, after))
 			assert.NoError(t, findLostRevisions(beforeRecovery, after))

@@ -109,7 +109,8 @@ func Run(ctx context.Context, c *admin.Client, options Options) error {
 		return err
 	}
 	if len(plan.Survivors) == 0 && !c.GetStatus(ctx).NeedsRecovery() {
-		return errors.New("no shard has lost its majority: see duplexfs status, and duplexfs node remove for a gateway that is gone")
+		return errors.New(
+			"no shard has lost its majority: see duplexfs status, and duplexfs node remove for a gateway that is gone")
 	}
 	run := &recovery{Client: c, skippedKeys: options.SkippedKeys, completeUntil: map[statemachine.ShardID]int64{}}
 	if options.IsDryRun {
@@ -266,7 +267,10 @@ func (r *recovery) callShards(ctx context.Context, template recoveryRequest, han
 }
 
 // sendBatches sends each shard its items, in their order.
-func sendBatches[Item any](ctx context.Context, r *recovery, items map[statemachine.ShardID][]Item, makeRequest func([]Item) recoveryRequest, handleReply replyHandler) error {
+func sendBatches[Item any](
+	ctx context.Context, r *recovery, items map[statemachine.ShardID][]Item, makeRequest func([]Item) recoveryRequest,
+	handleReply replyHandler,
+) error {
 	return r.runOnShards(ctx, func(ctx context.Context, shard statemachine.ShardID) error {
 		for batch := range slices.Chunk(items[shard], recoveryBatchLength) {
 			request := makeRequest(batch)
@@ -298,7 +302,9 @@ func (r *Report) AddAuditLog(auditLog io.Reader) error {
 		}
 	}
 	slices.SortStableFunc(r.DoubtfulChanges, func(left, right AuditedChange) int { return left.Time.Compare(right.Time) })
-	slices.SortStableFunc(r.DoubtfulClusterChanges, func(left, right AuditedClusterChange) int { return left.Time.Compare(right.Time) })
+	slices.SortStableFunc(r.DoubtfulClusterChanges, func(left, right AuditedClusterChange) int {
+		return left.Time.Compare(right.Time)
+	})
 	return lines.Err()
 }
 
@@ -315,19 +321,25 @@ func (r *Report) Print(output io.Writer) {
 	if r.IsDryRun {
 		fmt.Fprintln(output, "This is a dry run. Nothing has changed.")
 	} else {
-		fmt.Fprintf(output, "The cluster serves again. Saves that were exported from the surviving replicas: %d.\n", r.ExportedCount)
+		fmt.Fprintf(output, "The cluster serves again. Saves that were exported from the surviving replicas: %d.\n",
+			r.ExportedCount)
 	}
 	if r.SystemShard != nil {
-		fmt.Fprintf(output, "\nCertificates and tokens are complete until %s. Repeat any later change to them, except a certificate revoke that succeeded.\n", admin.FormatTime(r.SystemShard.CompleteUntil))
+		fmt.Fprintf(output,
+			"\nCertificates and tokens are complete until %s. Repeat any later change to them, "+
+				"except a certificate revoke that succeeded.\n", admin.FormatTime(r.SystemShard.CompleteUntil))
 	}
 	if len(r.DoubtfulClusterChanges) > 0 {
 		fmt.Fprintln(output, "The audit logs have these.\nTIME\tOPERATOR\tOPERATION\tREQUEST")
 	}
 	for _, change := range r.DoubtfulClusterChanges {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", admin.FormatTime(change.Time), admin.QuoteText(change.Operator), admin.QuoteText(change.Operation), admin.QuoteText(string(change.Request)))
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", admin.FormatTime(change.Time), admin.QuoteText(change.Operator),
+			admin.QuoteText(change.Operation), admin.QuoteText(string(change.Request)))
 	}
 	if len(r.Shards) > 0 {
-		fmt.Fprintln(output, "\nThese shards lost their majority. A later change is missing unless it had reached the bucket.\nSHARD\tCOMPLETE UNTIL")
+		fmt.Fprintln(output,
+			"\nThese shards lost their majority. "+
+				"A later change is missing unless it had reached the bucket.\nSHARD\tCOMPLETE UNTIL")
 	}
 	for _, shard := range r.Shards {
 		fmt.Fprintf(output, "%d\t%s\n", shard.Shard, admin.FormatTime(shard.CompleteUntil))
@@ -337,14 +349,18 @@ func (r *Report) Print(output io.Writer) {
 	}
 	for _, change := range r.DoubtfulChanges {
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\n",
-			admin.FormatTime(change.Time), admin.QuoteText(change.Action), admin.QuoteText(change.Host), admin.QuoteText(change.UID), admin.QuoteText(change.Path), admin.QuoteText(change.NewPath))
+			admin.FormatTime(change.Time), admin.QuoteText(change.Action), admin.QuoteText(change.Host),
+			admin.QuoteText(change.UID), admin.QuoteText(change.Path), admin.QuoteText(change.NewPath))
 	}
 	if len(r.Exceptions) > 0 {
 		fmt.Fprintln(output, "\nThese saves are not under their keys.\nKEY\tRESULT")
 	}
 	for _, save := range r.Exceptions {
 		var results []string
-		for _, part := range [][2]string{{"conflict copy", save.ConflictKey}, {"still at", save.SourceKey}, {"lost", save.LossCause}, {"refused", save.RefusalCause}} {
+		for _, part := range [][2]string{
+			{"conflict copy", save.ConflictKey}, {"still at", save.SourceKey}, {"lost", save.LossCause},
+			{"refused", save.RefusalCause},
+		} {
 			if part[1] != "" {
 				results = append(results, part[0]+": "+admin.QuoteText(part[1]))
 			}

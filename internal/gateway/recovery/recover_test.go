@@ -33,7 +33,8 @@ func TestRecoveryKeepsUnexportedChangesOfSurvivingReplica(t *testing.T) {
 	finishHolder := f.HoldLock(1, "d/locked", admintest.SaveLockedFile)
 
 	f.DenyExports("d/")
-	f.RunScript(0, `cd d; echo new >edited; echo new >created; chown 7:8 created; chmod 640 created; rm deleted; mv a/moved b/moved
+	f.RunScript(0,
+		`cd d; echo new >edited; echo new >created; chown 7:8 created; chmod 640 created; rm deleted; mv a/moved b/moved
 		echo file >raced; mkdir -m 700 empty; seq 1000000 >large`)
 	f.RequireCommand("node", "wait")
 	formerInodes := strings.Fields(f.RunScript(0, `find d -printf '%i\n'`))
@@ -53,16 +54,19 @@ func TestRecoveryKeepsUnexportedChangesOfSurvivingReplica(t *testing.T) {
 
 	require.Error(t, finishHolder(), "a former lock holder must be fenced")
 	for host := range f.Hosts {
-		require.Equal(t, "new\nnew\nold\nobject\nold\nfile\n7:8:640\n0:0:700", f.RunScript(host, `cat d/{edited,created,b/moved,raced,locked} "$1"
+		require.Equal(t, "new\nnew\nold\nobject\nold\nfile\n7:8:640\n0:0:700",
+			f.RunScript(host, `cat d/{edited,created,b/moved,raced,locked} "$1"
 			stat -c %u:%g:%a d/{created,empty}; seq 1000000 | cmp d/large; test ! -e d/deleted -a ! -e d/a/moved`, conflictCopy))
 	}
 	value := make([]byte, 2)
 	_, err := unix.Getxattr(filepath.Join(f.Hosts[1].MountPath, "d/tagged"), "user.case", value)
 	require.NoError(t, err)
 	require.Equal(t, "17", string(value))
-	require.Equal(t, "d/raced", admintest.GetReport[admin.ConflictDetails](f, "conflicts", "show", conflictCopy).OriginalPath)
+	require.Equal(t, "d/raced",
+		admintest.GetReport[admin.ConflictDetails](f, "conflicts", "show", conflictCopy).OriginalPath)
 
-	for _, inode := range strings.Fields(f.RunScript(1, `mkdir d/c; flock d/locked mv d/edited d/c/; find d/* -printf '%i\n'`)) {
+	for _, inode := range strings.Fields(f.RunScript(1,
+		`mkdir d/c; flock d/locked mv d/edited d/c/; find d/* -printf '%i\n'`)) {
 		require.NotContains(t, formerInodes, inode)
 	}
 	f.RequireCommand("drain")
@@ -76,7 +80,9 @@ func TestRecoveryKeepsUnexportedChangesOfSurvivingReplica(t *testing.T) {
 func TestRecoveryFromOutdatedReplicaNamesMissingSaves(t *testing.T) {
 	t.Parallel()
 	auditLog := filepath.Join(t.TempDir(), "audit.log")
-	f := admintest.StartFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1, GatewayArgs: []string{"--audit-log", auditLog}})
+	f := admintest.StartFixture(t, devcluster.Config{
+		Gateways: 3, Stores: 1, Hosts: 1, GatewayArgs: []string{"--audit-log", auditLog},
+	})
 	f.RunScript(0, `mkdir a denied; echo 1 >a/moved; echo 1 >a/edited; echo 1 >denied/early`)
 	f.RequireCommand("sync", "/")
 	f.RequireCommand("node", "wait")
@@ -111,7 +117,9 @@ func TestRecoveryFromOutdatedReplicaNamesMissingSaves(t *testing.T) {
 func TestRecoveryUnderLoadKeepsOrNamesEveryAcknowledgedSave(t *testing.T) {
 	t.Parallel()
 	auditLog := filepath.Join(t.TempDir(), "audit.log")
-	f := admintest.StartFixture(t, devcluster.Config{Gateways: 5, Stores: 1, Hosts: 1, GatewayArgs: []string{"--replicas", "3", "--audit-log", auditLog}})
+	f := admintest.StartFixture(t, devcluster.Config{
+		Gateways: 5, Stores: 1, Hosts: 1, GatewayArgs: []string{"--replicas", "3", "--audit-log", auditLog},
+	})
 	root := f.Hosts[0].MountPath
 	ctx, stopWriters := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
@@ -121,7 +129,8 @@ func TestRecoveryUnderLoadKeepsOrNamesEveryAcknowledgedSave(t *testing.T) {
 		writers.Go(func() {
 			for index := 0; ctx.Err() == nil; index++ {
 				path, temporary := fmt.Sprintf("w%d/%d/%d", writer, index/3, index), fmt.Sprintf("w%d/%d.tmp", writer, index)
-				if err := errors.Join(os.MkdirAll(filepath.Join(root, filepath.Dir(path)), 0o755), os.WriteFile(filepath.Join(root, temporary), []byte(path), 0o644),
+				if err := errors.Join(os.MkdirAll(filepath.Join(root, filepath.Dir(path)), 0o755),
+					os.WriteFile(filepath.Join(root, temporary), []byte(path), 0o644),
 					os.Rename(filepath.Join(root, temporary), filepath.Join(root, path))); err != nil {
 					t.Logf("writer %d ends: %v", writer, err)
 					return
@@ -146,7 +155,9 @@ func TestRecoveryUnderLoadKeepsOrNamesEveryAcknowledgedSave(t *testing.T) {
 			continue
 		}
 		missingCount++
-		require.True(t, slices.ContainsFunc(report.DoubtfulChanges, func(change recovery.AuditedChange) bool { return change.NewPath == path }), "%s is missing and not reported", path)
+		require.True(t, slices.ContainsFunc(report.DoubtfulChanges, func(change recovery.AuditedChange) bool {
+			return change.NewPath == path
+		}), "%s is missing and not reported", path)
 	}
 	t.Logf("saves: %d, exported by the recovery: %d, missing: %d", saveCount.Load(), report.ExportedCount, missingCount)
 	f.RunScript(0, "mkdir moved; mv w* moved/")

@@ -70,7 +70,8 @@ func (r *recovery) storeRootRows(ctx context.Context, rows ...namespace.ReportRo
 	return r.storeRows(ctx, map[statemachine.ShardID][]namespace.ReportRow{model.RootDirectory.Home(): rows})
 }
 
-// storeExportReport ends the exports. A shard keeps the time that an earlier run has stored, since it can have served again.
+// storeExportReport ends the exports. A shard keeps the time that an earlier run has stored, since it can have served
+// again.
 func (r *recovery) storeExportReport(ctx context.Context, report, earlier *Report) error {
 	var rows []namespace.ReportRow
 	for _, save := range report.Exceptions {

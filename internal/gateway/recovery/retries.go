@@ -12,7 +12,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// Server errors count as the refusal of a key once they have lasted for keyFailureTimeout, and the store has accepted other writes meanwhile.
+// Server errors count as the refusal of a key once they have lasted for keyFailureTimeout, and the store has accepted
+// other writes meanwhile.
 const (
 	keyFailureTimeout = 15 * time.Second
 	keyRetryDelay     = time.Second
@@ -34,13 +35,15 @@ func retryKeyRequest[Result any](
 	for deadline := time.Duration(0); ; {
 		result, err := sendRequest()
 		failure, isFromStore := errors.AsType[*bucket.Error](err)
-		if !isFromStore || failure.HTTPStatus < http.StatusInternalServerError || !status.Is(err, status.Unavailable) || s.probeWrites(ctx) != nil {
+		if !isFromStore || failure.HTTPStatus < http.StatusInternalServerError || !status.Is(err, status.Unavailable) ||
+			s.probeWrites(ctx) != nil {
 			return result, err
 		}
 		if now := clock.Now(); deadline == 0 {
 			deadline = now + keyFailureTimeout
 		} else if now > deadline {
-			return result, status.Errorf(status.Unsupported, "the store has failed for %v on this key alone: %v", keyFailureTimeout, err)
+			return result, status.Errorf(status.Unsupported, "the store has failed for %v on this key alone: %v",
+				keyFailureTimeout, err)
 		}
 		if clock.Sleep(ctx, keyRetryDelay) != nil {
 			return result, err

@@ -31,7 +31,9 @@ func (s *Server) storeRevocations(ctx context.Context, serials []string) error {
 }
 
 // listReservedNames returns a page of the keys below prefix, without that prefix.
-func (s *Server) listReservedNames(ctx context.Context, prefix string, cursor []byte) (names []string, next []byte, err error) {
+func (s *Server) listReservedNames(
+	ctx context.Context, prefix string, cursor []byte,
+) (names []string, next []byte, err error) {
 	page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: prefix, ContinuationToken: string(cursor)})
 	if err != nil {
 		return nil, nil, err
@@ -49,7 +51,9 @@ func (s *Server) listReservedNames(ctx context.Context, prefix string, cursor []
 func (r *recovery) repeatRevocations(ctx context.Context) error {
 	var serials []string
 	request := recoveryRequest{Shard: model.RootDirectory.Home(), Step: stepListRevocations}
-	if err := r.callShard(ctx, request, func(_ *recoveryRequest, reply *recoveryReply) { serials = append(serials, reply.Serials...) }); err != nil {
+	if err := r.callShard(ctx, request, func(_ *recoveryRequest, reply *recoveryReply) {
+		serials = append(serials, reply.Serials...)
+	}); err != nil {
 		return err
 	}
 	for _, serial := range serials {

@@ -53,10 +53,14 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 	case step == stepListRevocations:
 		reply.Serials, reply.Cursor, err = s.listReservedNames(ctx, revocationPrefix, request.Cursor)
 	case step == stepScanDirectories:
-		err = readUncleared(ctx, leader, func(view *statemachine.View) { reply.Remainder = *namespace.ScanDirectories(view, request.Cursor) })
+		err = readUncleared(ctx, leader, func(view *statemachine.View) {
+			reply.Remainder = *namespace.ScanDirectories(view, request.Cursor)
+		})
 		reply.Cursor = reply.Remainder.Next
 	case step == stepListDepartures:
-		err = readUncleared(ctx, leader, func(view *statemachine.View) { reply.Departures = namespace.ListDepartures(view, request.Selected) })
+		err = readUncleared(ctx, leader, func(view *statemachine.View) {
+			reply.Departures = namespace.ListDepartures(view, request.Selected)
+		})
 	case step == stepScanFiles:
 		err = readUncleared(ctx, leader, func(view *statemachine.View) {
 			reply.Remainder = *namespace.ScanFiles(view, request.Cursor, request.Selected)
@@ -64,7 +68,9 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 		reply.Cursor = reply.Remainder.Next
 	case step == stepInspectMarkedKeys:
 		var keys []string
-		if err = readUncleared(ctx, leader, func(view *statemachine.View) { keys, reply.Cursor = listMarkedKeys(view, request.Cursor) }); err == nil {
+		if err = readUncleared(ctx, leader, func(view *statemachine.View) {
+			keys, reply.Cursor = listMarkedKeys(view, request.Cursor)
+		}); err == nil {
 			reply.Keys, err = s.inspectKeys(ctx, leader, slices.DeleteFunc(keys, keymap.IsRetainedKey))
 		}
 	case step == stepInspectKeys:
@@ -100,7 +106,9 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 			return s.Bucket.RemovePointer(ctx, version.Key, version.Version)
 		})
 	case step == stepClear || step == stepResetKeyRecords:
-		command, progress := namespace.Clear, &namespace.Clearing{Start: request.Cursor, CounterFloor: request.CounterFloor, KeepsAuditTables: true}
+		command, progress := namespace.Clear, &namespace.Clearing{
+			Start: request.Cursor, CounterFloor: request.CounterFloor, KeepsAuditTables: true,
+		}
 		if step == stepResetKeyRecords {
 			command = namespace.ResetKeyRecords
 		}
@@ -117,7 +125,9 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 	return reply, err
 }
 
-func suspendShard(ctx context.Context, caller shard.RecoveryCaller, request *recoveryRequest, reply *recoveryReply) error {
+func suspendShard(
+	ctx context.Context, caller shard.RecoveryCaller, request *recoveryRequest, reply *recoveryReply,
+) error {
 	suspension, err := statemachine.Suspend.Call(ctx, caller, request.Shard, &statemachine.Suspension{})
 	if err != nil {
 		return err
@@ -140,7 +150,8 @@ func listMarkedKeys(view *statemachine.View, cursor []byte) (keys []string, next
 	if len(cursor) == 0 {
 		cursor = []byte{0}
 	}
-	if keys = keytable.ListMarkedKeys(view, keytable.Class(cursor[0]), string(cursor[1:]), recoveryBatchLength); len(keys) > 0 {
+	if keys = keytable.ListMarkedKeys(view, keytable.Class(cursor[0]), string(cursor[1:]),
+		recoveryBatchLength); len(keys) > 0 {
 		next = append([]byte{cursor[0]}, keys[len(keys)-1]...)
 	} else if keytable.Class(cursor[0]+1) < keytable.ClassCount {
 		next = []byte{cursor[0] + 1}
@@ -163,7 +174,8 @@ func (s *Server) inspectKeys(ctx context.Context, leader *shard.Leader, names []
 		return nil, err
 	}
 	return keys, admin.RunConcurrently(ctx, keys, func(ctx context.Context, key *inspectedKey) error {
-		if err := s.compareWithRecord(ctx, key, records[key.Current.Key]); !admin.IsKeyRefused(err) { // an export meets the refusal again
+		// an export meets the refusal again
+		if err := s.compareWithRecord(ctx, key, records[key.Current.Key]); !admin.IsKeyRefused(err) {
 			return err
 		}
 		return s.probeWrites(ctx)
@@ -212,7 +224,8 @@ func (s *Server) storeEntryAnnotations(ctx context.Context, caller shard.Recover
 }
 
 func storeAnnotations(ctx context.Context, caller shard.RecoveryCaller, annotations ...namespace.Annotation) error {
-	_, err := namespace.StoreAnnotations.Call(ctx, caller, caller.Shard, &namespace.AnnotationList{Annotations: annotations})
+	_, err := namespace.StoreAnnotations.Call(ctx, caller, caller.Shard,
+		&namespace.AnnotationList{Annotations: annotations})
 	return err
 }
 
@@ -223,7 +236,9 @@ func storeReportRows(ctx context.Context, caller shard.RecoveryCaller, rows ...n
 
 func (s *Server) restoreAnnotations(ctx context.Context, caller shard.RecoveryCaller, reply *recoveryReply) error {
 	var annotations []namespace.Annotation
-	if err := caller.Read(ctx, func(view *statemachine.View) { annotations = namespace.ListAnnotations(view) }); err != nil || len(annotations) == 0 {
+	if err := caller.Read(ctx, func(view *statemachine.View) {
+		annotations = namespace.ListAnnotations(view)
+	}); err != nil || len(annotations) == 0 {
 		return err
 	}
 	if root, err := s.Resolver.LookupName(ctx, model.RootRef.Location); root.Inode == 0 {
@@ -279,7 +294,8 @@ func (s *Server) importPath(ctx context.Context, path string) (model.Location, e
 	location := model.RootRef.Location
 	for name := range strings.FieldsFuncSeq(path, func(character rune) bool { return character == '/' }) {
 		parent, err := s.Resolver.LookupName(ctx, location)
-		if location = (model.Location{Directory: parent.Inode, Name: name}); err == nil && parent.Kind == model.KindDirectory {
+		if location = (model.Location{Directory: parent.Inode, Name: name}); err == nil &&
+			parent.Kind == model.KindDirectory {
 			err = s.Syncer.CheckName(ctx, location)
 		}
 		if err != nil || parent.Kind != model.KindDirectory {

@@ -9,8 +9,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
 
-// skipBuriedUpload returns history, continued to an older version if its last one has never been current. The store dates
-// a multipart upload by its start, so it can lie between an export and the version that the export has replaced.
+// skipBuriedUpload returns history, continued to an older version if its last one has never been current. The store
+// dates a multipart upload by its start, so it can lie between an export and the version that the export has replaced.
 func (r *restorer) skipBuriedUpload(ctx context.Context, history []bucket.Version) ([]bucket.Version, error) {
 	selected := history[len(history)-1]
 	if r.request.Version != "" || !isUpload(selected) {
@@ -35,7 +35,8 @@ func (r *restorer) skipBuriedUpload(ctx context.Context, history []bucket.Versio
 			return history, err
 		}
 		for _, between := range older[len(history) : len(older)-1] {
-			if err := r.FetchMetadata(ctx, &between); err != nil || !isUpload(between) || engine.DescribeExport(&between.Object).ID != "" {
+			if err := r.FetchMetadata(ctx, &between); err != nil || !isUpload(between) ||
+				engine.DescribeExport(&between.Object).ID != "" {
 				return history, err
 			}
 		}

@@ -73,7 +73,8 @@ func (r *restorer) undeleteAncestor(ctx context.Context, prefix string, descenda
 		var history []bucket.Version
 		if history, err = r.listVersionsSince(ctx, descendant); len(history) > 1 {
 			lastTime := history[len(history)-2].LastModified.Add(-time.Nanosecond)
-			marker, err = r.findVersionAt(ctx, prefix, slices.MaxFunc([]time.Time{lastTime, descendant.LastModified}, time.Time.Compare))
+			marker, err = r.findVersionAt(ctx, prefix,
+				slices.MaxFunc([]time.Time{lastTime, descendant.LastModified}, time.Time.Compare))
 		}
 	}
 	if err != nil || marker == nil {
@@ -87,9 +88,11 @@ func (r *restorer) undeleteAncestor(ctx context.Context, prefix string, descenda
 }
 
 // errMarkerUnknown stops no key below its directory, since no later run could restore that.
-var errMarkerUnknown = errors.New("the bucket no longer has the directory's marker of that time: check its owner and mode")
+var errMarkerUnknown = errors.New(
+	"the bucket no longer has the directory's marker of that time: check its owner and mode")
 
-// restoreUnselectedDirectory handles a directory in the requested tree whose marker is in an earlier page, or which had none.
+// restoreUnselectedDirectory handles a directory in the requested tree whose marker is in an earlier page, or which had
+// none.
 func (r *restorer) restoreUnselectedDirectory(ctx context.Context, prefix string, descendants []bucket.Version) error {
 	history, err := r.listMarkerVersions(ctx, prefix)
 	if err != nil {
@@ -104,14 +107,17 @@ func (r *restorer) restoreUnselectedDirectory(ctx context.Context, prefix string
 		return ctx.Err()
 	}
 	restored := RestoredKey{Key: prefix, Time: r.request.Time, WasDeleted: history[0].IsDeleteMarker}
-	isReported := r.changeKey(ctx, restored, func(*RestoredKey) (bool, error) { return r.resetMarker(ctx, history, descendants) })
+	isReported := r.changeKey(ctx, restored, func(*RestoredKey) (bool, error) {
+		return r.resetMarker(ctx, history, descendants)
+	})
 	if !isReported && history[0].IsDeleteMarker {
 		return r.undeleteAncestor(ctx, prefix, &descendants[0])
 	}
 	return ctx.Err()
 }
 
-// resetMarker gives a directory that had no marker the permissions that it inherited then. history is that of its later markers.
+// resetMarker gives a directory that had no marker the permissions that it inherited then. history is that of its later
+// markers.
 func (r *restorer) resetMarker(ctx context.Context, history, descendants []bucket.Version) (isChanged bool, err error) {
 	isKnown, err := r.isMarkerKnownAt(ctx, history[0].Key, r.request.Time)
 	switch {
@@ -126,7 +132,9 @@ func (r *restorer) resetMarker(ctx context.Context, history, descendants []bucke
 }
 
 // writeInheritedMarker makes the change of resetMarker. Unless isAbsenceKnown is set, it widens no permissions.
-func (r *restorer) writeInheritedMarker(ctx context.Context, history, descendants []bucket.Version, isAbsenceKnown bool) (isChanged bool, err error) {
+func (r *restorer) writeInheritedMarker(
+	ctx context.Context, history, descendants []bucket.Version, isAbsenceKnown bool,
+) (isChanged bool, err error) {
 	current := history[0]
 	if isOpaque, err := r.isMarkerOpaque(ctx, current.Key); err != nil || isOpaque {
 		return false, cmp.Or(err, errMarkerUnknown)
@@ -151,7 +159,8 @@ func (r *restorer) writeInheritedMarker(ctx context.Context, history, descendant
 		return false, cmp.Or(err, errMarkerUnknown)
 	}
 	attributes, err := r.findMarkerAttributes(ctx, &last, *inherited)
-	if attributes == nil || (!isProven || !isAbsenceKnown) && attributes.IsExposedBy(*inherited) { // The marker of a private directory can have been stuck.
+	// The marker of a private directory can have been stuck.
+	if attributes == nil || (!isProven || !isAbsenceKnown) && attributes.IsExposedBy(*inherited) {
 		return false, err
 	}
 	if isChanged = current.IsDeleteMarker || attributes.GetPermissions() != *inherited; !isChanged || r.request.IsDryRun {
@@ -168,7 +177,8 @@ func (r *restorer) checkAncestors(key string) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, restored := range r.reply.Keys {
-		if restored.Failure != "" && restored.Failure != errMarkerUnknown.Error() && strings.HasSuffix(restored.Key, "/") && strings.HasPrefix(key, restored.Key) {
+		if restored.Failure != "" && restored.Failure != errMarkerUnknown.Error() && strings.HasSuffix(restored.Key, "/") &&
+			strings.HasPrefix(key, restored.Key) {
 			return fmt.Errorf("the directory %q could not be restored", restored.Key)
 		}
 	}

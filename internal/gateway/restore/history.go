@@ -17,8 +17,12 @@ import (
 )
 
 // listVersionsSince returns the history of a key from its current version down to oldest.
-func (r *restorer) listVersionsSince(ctx context.Context, oldest *bucket.Version) (history []bucket.Version, err error) {
-	history, isFound, err := r.readHistory(ctx, oldest.Key, func(version *bucket.Version) bool { return version.Version == oldest.Version })
+func (r *restorer) listVersionsSince(
+	ctx context.Context, oldest *bucket.Version,
+) (history []bucket.Version, err error) {
+	history, isFound, err := r.readHistory(ctx, oldest.Key, func(version *bucket.Version) bool {
+		return version.Version == oldest.Version
+	})
 	if !isFound {
 		return nil, cmp.Or(err, status.Errorf(status.NotFound, "version %q has expired", oldest.Version))
 	}
@@ -56,7 +60,8 @@ func hasObjectVersion(history []bucket.Version) bool {
 	return slices.ContainsFunc(history, func(version bucket.Version) bool { return !version.IsDeleteMarker })
 }
 
-// isMarkerKnownAt is false if the bucket has lost a version of the marker of prefix that can have been current at moment.
+// isMarkerKnownAt is false if the bucket has lost a version of the marker of prefix that can have been current at
+// moment.
 func (r *restorer) isMarkerKnownAt(ctx context.Context, prefix string, moment time.Time) (bool, error) {
 	history, err := r.listMarkerVersions(ctx, prefix)
 	if err != nil || len(history) == 0 || !history[len(history)-1].LastModified.After(moment) {
@@ -71,7 +76,8 @@ func (r *restorer) isMarkerKnownAt(ctx context.Context, prefix string, moment ti
 // That store can have dropped them, so only the cluster knows the directory's permissions.
 func (r *restorer) isMarkerOpaque(ctx context.Context, prefix string) (bool, error) {
 	history, err := r.listMarkerVersions(ctx, prefix)
-	if capabilities, _ := r.Bucket.GetCapabilities(); err != nil || capabilities.FlatKeys || len(history) != 1 || history[0].Version != bucket.NullVersion {
+	if capabilities, _ := r.Bucket.GetCapabilities(); err != nil || capabilities.FlatKeys || len(history) != 1 ||
+		history[0].Version != bucket.NullVersion {
 		return false, err
 	}
 	marker := history[0]
@@ -79,15 +85,19 @@ func (r *restorer) isMarkerOpaque(ctx context.Context, prefix string) (bool, err
 	return !marker.Metadata.HasAttributes(), err
 }
 
-// findInheritedPermissions returns what key inherited if it was first written at creationTime, or nil if the bucket no longer tells.
-func (r *restorer) findInheritedPermissions(ctx context.Context, key string, creationTime time.Time) (*model.Attributes, error) {
+// findInheritedPermissions returns what key inherited if it was first written at creationTime, or nil if the bucket no
+// longer tells.
+func (r *restorer) findInheritedPermissions(
+	ctx context.Context, key string, creationTime time.Time,
+) (*model.Attributes, error) {
 	atCreation, err := r.inheritFromMarkers(ctx, key, creationTime, creationTime)
 	if err != nil {
 		return nil, err
 	}
 	// A key of an existing bucket is imported at its first use. That time is unknown, so the narrower result counts.
 	atFirstUse, err := r.inheritFromMarkers(ctx, key, creationTime, r.request.Time)
-	if defaults := r.Syncer.GetDefaults(); atCreation == nil || atFirstUse == nil || *atCreation == defaults.File || *atCreation == defaults.Directory ||
+	if defaults := r.Syncer.GetDefaults(); atCreation == nil || atFirstUse == nil || *atCreation == defaults.File ||
+		*atCreation == defaults.Directory ||
 		!atCreation.IsExposedBy(*atFirstUse) {
 		return atFirstUse, err
 	}
@@ -95,8 +105,11 @@ func (r *restorer) findInheritedPermissions(ctx context.Context, key string, cre
 	return atCreation, nil
 }
 
-// inheritFromMarkers is findInheritedPermissions where a directory without a marker at creationTime has that of importTime.
-func (r *restorer) inheritFromMarkers(ctx context.Context, key string, creationTime, importTime time.Time) (*model.Attributes, error) {
+// inheritFromMarkers is findInheritedPermissions where a directory without a marker at creationTime has that of
+// importTime.
+func (r *restorer) inheritFromMarkers(
+	ctx context.Context, key string, creationTime, importTime time.Time,
+) (*model.Attributes, error) {
 	defaults, err := r.findRootDefaults(ctx, creationTime)
 	if err != nil {
 		return nil, err
@@ -144,8 +157,11 @@ func (r *restorer) inheritFromMarkers(ctx context.Context, key string, creationT
 	return &defaults.File, nil
 }
 
-// findMarkerAttributes returns the attributes that marker stores or keeps from an older version, or nil. defaults supplies those that it lacks.
-func (r *restorer) findMarkerAttributes(ctx context.Context, marker *bucket.Version, defaults model.Attributes) (*model.Attributes, error) {
+// findMarkerAttributes returns the attributes that marker stores or keeps from an older version, or nil. defaults
+// supplies those that it lacks.
+func (r *restorer) findMarkerAttributes(
+	ctx context.Context, marker *bucket.Version, defaults model.Attributes,
+) (*model.Attributes, error) {
 	if marker.Version != bucket.ReplacedMarkerVersion {
 		if err := r.FetchMetadata(ctx, marker); err != nil || marker.Refusal != nil {
 			return nil, cmp.Or(err, marker.Refusal)
@@ -162,9 +178,12 @@ func (r *restorer) findMarkerAttributes(ctx context.Context, marker *bucket.Vers
 	return kept, err
 }
 
-// findAttributes returns the attributes to store in a copy of the last version of history, or nil if the copy needs none.
-// warning is set if they are an estimate. It fills the Metadata of that version, whose own attributes take precedence.
-func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version) (found *model.Attributes, warning, err error) {
+// findAttributes returns the attributes to store in a copy of the last version of history, or nil if the copy needs
+// none. warning is set if they are an estimate. It fills the Metadata of that version, whose own attributes take
+// precedence.
+func (r *restorer) findAttributes(
+	ctx context.Context, history []bucket.Version,
+) (found *model.Attributes, warning, err error) {
 	version := &history[len(history)-1]
 	if err = r.FetchMetadata(ctx, version); err != nil || admin.FindMissingPermissions(version) == 0 {
 		return nil, nil, err
@@ -179,9 +198,11 @@ func (r *restorer) findAttributes(ctx context.Context, history []bucket.Version)
 	return r.applyLaterPermissions(ctx, history, *found)
 }
 
-// deriveAttributes is findAttributes for version, the last of history, which lacks permissions. Such an object write keeps
-// those of the file that it replaces. isEstimate is set for a result of estimatePermissions.
-func (r *restorer) deriveAttributes(ctx context.Context, history []bucket.Version, version bucket.Version) (found *model.Attributes, isEstimate bool, err error) {
+// deriveAttributes is findAttributes for version, the last of history, which lacks permissions. Such an object write
+// keeps those of the file that it replaces. isEstimate is set for a result of estimatePermissions.
+func (r *restorer) deriveAttributes(
+	ctx context.Context, history []bucket.Version, version bucket.Version,
+) (found *model.Attributes, isEstimate bool, err error) {
 	kept, err := r.FindKeptPermissions(ctx, &version, admin.FindMissingPermissions(&version))
 	if err != nil || kept.Missing == 0 {
 		return &kept.Attributes, false, err
@@ -218,7 +239,8 @@ func (r *restorer) estimatePermissions(ctx context.Context, history []bucket.Ver
 			return nil, err
 		}
 		kind, attributes := later.GetAttributes(defaults.File)
-		if !later.IsDeleteMarker && kind != model.KindSymlink && later.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0 {
+		if !later.IsDeleteMarker && kind != model.KindSymlink &&
+			later.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0 {
 			permissions = attributes.GetPermissions()
 			break
 		}

@@ -12,10 +12,12 @@ import (
 // maxExportLag is the time within which a healthy cluster exports the marker of a new directory.
 const maxExportLag = time.Minute
 
-// findImplicitOrigin returns when prefix, which had no marker at the requested time, became an implicit directory. It returns
-// the zero time if its marker can just have been waiting for its export. descendants are the selected versions below prefix.
-// isProven is false if only a long wait for the next marker indicates the result.
-func (r *restorer) findImplicitOrigin(ctx context.Context, prefix string, descendants []bucket.Version) (origin time.Time, isProven bool, err error) {
+// findImplicitOrigin returns when prefix, which had no marker at the requested time, became an implicit directory. It
+// returns the zero time if its marker can just have been waiting for its export. descendants are the selected versions
+// below prefix. isProven is false if only a long wait for the next marker indicates the result.
+func (r *restorer) findImplicitOrigin(
+	ctx context.Context, prefix string, descendants []bucket.Version,
+) (origin time.Time, isProven bool, err error) {
 	if origin, err = r.findObjectWrite(ctx, descendants); err != nil || !origin.IsZero() {
 		return origin, true, err
 	}
@@ -24,7 +26,9 @@ func (r *restorer) findImplicitOrigin(ctx context.Context, prefix string, descen
 		return origin, false, err
 	}
 	var removalTime time.Time
-	if index := slices.IndexFunc(markers, func(marker bucket.Version) bool { return !marker.LastModified.After(r.request.Time) }); index >= 0 {
+	if index := slices.IndexFunc(markers, func(marker bucket.Version) bool {
+		return !marker.LastModified.After(r.request.Time)
+	}); index >= 0 {
 		markers, removalTime = markers[:index], markers[index].LastModified
 	}
 	// A program can have edited, renamed or removed the object that created the directory.
@@ -33,13 +37,15 @@ func (r *restorer) findImplicitOrigin(ctx context.Context, prefix string, descen
 		return origin, false, err
 	}
 	earlier := slices.DeleteFunc(page.Versions, func(version bucket.Version) bool {
-		return version.IsDeleteMarker || version.Key == prefix || !version.LastModified.After(removalTime) || version.LastModified.After(r.request.Time)
+		return version.IsDeleteMarker || version.Key == prefix || !version.LastModified.After(removalTime) ||
+			version.LastModified.After(r.request.Time)
 	})
 	slices.SortStableFunc(earlier, compareWriteTimes)
 	if origin, err = r.findObjectWrite(ctx, earlier); err != nil || !origin.IsZero() {
 		return origin, true, err
 	}
-	if oldest := slices.MinFunc(descendants, compareWriteTimes).LastModified; len(markers) > 0 && markers[len(markers)-1].LastModified.Sub(oldest) > maxExportLag {
+	if oldest := slices.MinFunc(descendants, compareWriteTimes).LastModified; len(markers) > 0 &&
+		markers[len(markers)-1].LastModified.Sub(oldest) > maxExportLag {
 		origin = oldest
 	}
 	return origin, false, nil

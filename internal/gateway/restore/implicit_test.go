@@ -18,11 +18,15 @@ func TestRestoreResetsAnImplicitDirectoryWhoseObjectAProgramHasChanged(t *testin
 	f.PutObject("claims/edited/form", "uploaded")
 	f.PutObject("claims/renamed/form", "uploaded")
 	f.RequireCommand("sync", "/")
-	f.RunScript(0, "cd claims; echo approved >>edited/form; mv renamed/form renamed/approved; mkdir -m 700 private; echo secret >private/form")
+	f.RunScript(0,
+		"cd claims; echo approved >>edited/form; mv renamed/form renamed/approved; mkdir -m 700 private; "+
+			"echo secret >private/form")
 	moment := f.MarkTime()
 	f.RunScript(0, "chown -R 9 claims; chmod -R 777 claims")
 	f.RequireCommand("restore", "claims", "--at", moment)
-	f.RequirePermissions(map[string]string{"claims/edited": "1001 750", "claims/renamed": "1001 750", "claims/private": "0 700"})
+	f.RequirePermissions(map[string]string{
+		"claims/edited": "1001 750", "claims/renamed": "1001 750", "claims/private": "0 700",
+	})
 }
 
 func TestRestoreUsesThePermissionsThatARewrittenMarkerKeeps(t *testing.T) {
@@ -66,7 +70,9 @@ func TestRestoreReportsADirectoryWhoseMarkerHasExpired(t *testing.T) {
 		BaseEndpoint: &f.Info.S3Endpoint, Region: f.Info.Region, UsePathStyle: true,
 		Credentials: credentials.NewStaticCredentialsProvider(f.Info.AccessKey, f.Info.SecretKey, ""),
 	})
-	_, err = store.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &f.Info.Bucket, Key: &marker.Key, VersionId: new(string(marker.Version))})
+	_, err = store.DeleteObject(t.Context(), &s3.DeleteObjectInput{
+		Bucket: &f.Info.Bucket, Key: &marker.Key, VersionId: new(string(marker.Version)),
+	})
 	require.NoError(t, err)
 	f.RequireCommandError("keys that could not be restored: 1", "restore", "claims", "--at", moment)
 	f.RequirePermissions(map[string]string{"claims/scan": "0 644"})

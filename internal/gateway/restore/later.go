@@ -20,11 +20,15 @@ const versionTimeTolerance = 2 * time.Second
 // permissionCopyTimeout is the age by which cluster version 3 had copied an object write that kept private permissions.
 const permissionCopyTimeout = 10 * time.Minute
 
-var errPermissionsRestricted = errors.New("the content is restored with restricted permissions, because its version stores none and a later one is more private: check its owner and mode")
+var errPermissionsRestricted = errors.New("the content is restored with restricted permissions, " +
+	"because its version stores none and a later one is more private: check its owner and mode")
 
-// applyLaterPermissions corrects derived, which older versions or directories give to the last version of history. That object write
-// can have kept permissions that were unexported, or whose version has expired. Only the next export has those.
-func (r *restorer) applyLaterPermissions(ctx context.Context, history []bucket.Version, derived model.Attributes) (found *model.Attributes, warning, err error) {
+// applyLaterPermissions corrects derived, which older versions or directories give to the last version of history. That
+// object write can have kept permissions that were unexported, or whose version has expired. Only the next export has
+// those.
+func (r *restorer) applyLaterPermissions(
+	ctx context.Context, history []bucket.Version, derived model.Attributes,
+) (found *model.Attributes, warning, err error) {
 	next, replaced, err := r.findNextExport(ctx, history)
 	if next == nil {
 		return &derived, nil, err
@@ -40,10 +44,12 @@ func (r *restorer) applyLaterPermissions(ctx context.Context, history []bucket.V
 	statedMask := protocol.SetPermissions &^ admin.FindMissingPermissions(&history[len(history)-1])
 	statedMask.Copy(&derived, &stated)
 	statedMask.Copy(&later, &stated)
-	// An export with the same bytes and atime is that of a chmod or chown, which the restore must revert. The mtime can be that of the import.
+	// An export with the same bytes and atime is that of a chmod or chown, which the restore must revert. The mtime can be
+	// that of the import.
 	hasSameAccessTime := time.Duration(later.AccessTime-previous.AccessTime).Abs() <= versionTimeTolerance
 	isLate := next.LastModified.Sub(history[len(history)-1].LastModified) > permissionCopyTimeout
-	if kind != model.KindFile || isLate || !later.IsExposedBy(derived) || isCopy && !export.IsPermissionCopy() && hasSameAccessTime {
+	if kind != model.KindFile || isLate || !later.IsExposedBy(derived) ||
+		isCopy && !export.IsPermissionCopy() && hasSameAccessTime {
 		return &derived, nil, nil
 	}
 	if later.UID != derived.UID { // Either owner can have lacked access.
@@ -55,13 +61,16 @@ func (r *restorer) applyLaterPermissions(ctx context.Context, history []bucket.V
 
 // mayHaveSameBytes compares only the sizes if an ETag is no digest of the bytes. next must have its Metadata.
 func mayHaveSameBytes(next, replaced *bucket.Version) bool {
-	hasOpaqueETag := isUpload(*next) || isUpload(*replaced) || strings.HasPrefix(next.Metadata.Headers["x-amz-server-side-encryption"], "aws:kms")
+	hasOpaqueETag := isUpload(*next) || isUpload(*replaced) ||
+		strings.HasPrefix(next.Metadata.Headers["x-amz-server-side-encryption"], "aws:kms")
 	return next.Size == replaced.Size && (next.ETag == replaced.ETag || hasOpaqueETag)
 }
 
 // findNextExport returns the first version with attributes above the last one of history, and its predecessor.
 // Both are nil if an object client has written it, or if a delete precedes it.
-func (r *restorer) findNextExport(ctx context.Context, history []bucket.Version) (next, replaced *bucket.Version, err error) {
+func (r *restorer) findNextExport(
+	ctx context.Context, history []bucket.Version,
+) (next, replaced *bucket.Version, err error) {
 	for index, later := range slices.Backward(history[:len(history)-1]) {
 		if err := r.FetchMetadata(ctx, &later); err != nil || later.IsDeleteMarker {
 			return nil, nil, err

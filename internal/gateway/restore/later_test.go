@@ -14,7 +14,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
-// putOverUnexportedPermissions leaves a PUT of "doc" that has kept the mode 0600, which no version stores. It returns a time after that PUT.
+// putOverUnexportedPermissions leaves a PUT of "doc" that has kept the mode 0600, which no version stores. It returns a
+// time after that PUT.
 func putOverUnexportedPermissions(t *testing.T, hasOlderVersion bool) (f *admintest.Fixture, moment string) {
 	f = admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
 	if hasOlderVersion {
@@ -67,7 +68,9 @@ func TestRestoreKeepsPermissionsThatOnlyALaterVersionStores(t *testing.T) {
 			f.RunScript(0, variant.damage)
 			f.RequireCommand("sync", "/")
 			objects := s3client.New(&f.Info, "")
-			_, err := objects.SDK.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: objects.Bucket, Key: new("doc"), VersionId: new(string(expired))})
+			_, err := objects.SDK.DeleteObject(t.Context(), &s3.DeleteObjectInput{
+				Bucket: objects.Bucket, Key: new("doc"), VersionId: new(string(expired)),
+			})
 			require.NoError(t, err)
 
 			output, err := f.RunCommand("restore", "doc", "--at", moment)
@@ -101,7 +104,8 @@ func TestRestoreRevertsAChmodThatHasClosedAnObject(t *testing.T) {
 	f.PutObject("doc", "public")
 	_, err := s3client.New(&f.Info, "").PutMultipart(t.Context(), "upload", []byte("public"), func() {})
 	require.NoError(t, err)
-	f.RunScript(0, `until [ "$(ls | wc -l)" = 2 ]; do sleep 0.1; done; cat *`) // The late import gives it another mtime than its version has.
+	// The late import gives it another mtime than its version has.
+	f.RunScript(0, `until [ "$(ls | wc -l)" = 2 ]; do sleep 0.1; done; cat *`)
 	moment := f.MarkTime()
 	f.RunScript(0, "chown 1001 *; chmod 000 *")
 	f.RequireCommand("restore", "/", "--at", moment)
@@ -112,9 +116,11 @@ func TestRestoreCombinesTheStatedAndTheKeptPermissionsOfAPut(t *testing.T) {
 	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
 	mode, owner := map[string]string{"file-permissions": "0100640"}, map[string]string{"file-owner": "1002"}
 	putsByKey := map[string][]map[string]string{
-		"d/mode": {mode}, "d/owner": {owner}, "d/both": {mode, owner, nil}, "d/malformed": {{"file-permissions": "rw"}}, "d/new": {mode, nil},
+		"d/mode": {mode}, "d/owner": {owner}, "d/both": {mode, owner, nil}, "d/malformed": {{"file-permissions": "rw"}},
+		"d/new": {mode, nil},
 	}
-	f.RunScript(0, "mkdir d; chown 2000:2000 d; cd d; echo first | tee mode owner both malformed; chown 1001:1001 *; chmod 660 *")
+	f.RunScript(0,
+		"mkdir d; chown 2000:2000 d; cd d; echo first | tee mode owner both malformed; chown 1001:1001 *; chmod 660 *")
 	f.MarkTime()
 	for key, puts := range putsByKey {
 		for _, metadata := range puts {
@@ -125,7 +131,8 @@ func TestRestoreCombinesTheStatedAndTheKeptPermissionsOfAPut(t *testing.T) {
 	}
 	moment := f.MarkTime()
 	const describeFiles = "cd d; stat -c '%n %u:%g %a' both malformed mode new owner"
-	const expected = "both 1002:1001 640\nmalformed 1001:1001 660\nmode 1001:1001 640\nnew 2000:2000 640\nowner 1002:1001 660"
+	const expected = "both 1002:1001 640\nmalformed 1001:1001 660\nmode 1001:1001 640\nnew 2000:2000 640\nowner " +
+		"1002:1001 660"
 	require.Equal(t, expected, f.RunScript(0, describeFiles))
 	for _, damage := range []string{"chown 3000:3000 d/*", "rm d/*"} {
 		f.RunScript(0, damage)

@@ -21,7 +21,8 @@ type restoreRequest struct {
 	IsDryRun  bool
 	// CauseByStuckKey has the keys that must stay, because the bucket lacks their last change.
 	CauseByStuckKey map[string]string
-	// SelectsRemovedDirectories selects the directories of the subtree that only a marker record shows. After is then a position among those records.
+	// SelectsRemovedDirectories selects the directories of the subtree that only a marker record shows. After is then a
+	// position among those records.
 	SelectsRemovedDirectories bool
 }
 

@@ -33,7 +33,8 @@ func (r *restorer) findReplacedMarker(ctx context.Context, prefix string, moment
 	return new(markers[index].Version), nil
 }
 
-// restoreChangedDirectory restores the recorded marker of prefix, if there is one. The directory need not have had a file.
+// restoreChangedDirectory restores the recorded marker of prefix, if there is one. The directory need not have had a
+// file.
 func (r *restorer) restoreChangedDirectory(ctx context.Context, prefix *string) error {
 	marker, err := r.findReplacedMarker(ctx, *prefix, r.request.Time)
 	if marker == nil {
@@ -46,8 +47,8 @@ func (r *restorer) restoreChangedDirectory(ctx context.Context, prefix *string) 
 	return ctx.Err()
 }
 
-// restoreRemovedDirectories restores the directories of the requested tree, in one page of the marker records, that have no
-// marker and no restored key below them. It includes their removed ancestors.
+// restoreRemovedDirectories restores the directories of the requested tree, in one page of the marker records, that
+// have no marker and no restored key below them. It includes their removed ancestors.
 func (r *restorer) restoreRemovedDirectories(ctx context.Context) error {
 	records, next, err := r.Bucket.ListMarkerRecords(ctx, r.request.Time, r.request.After)
 	if err != nil {
@@ -81,13 +82,16 @@ func (r *restorer) restoreRemovedDirectories(ctx context.Context) error {
 }
 
 // restoreReplacedMarker gives a directory the attributes of marker, unless its current marker has those permissions.
-func (r *restorer) restoreReplacedMarker(ctx context.Context, marker *bucket.Version, restored *RestoredKey) (isChanged bool, err error) {
+func (r *restorer) restoreReplacedMarker(
+	ctx context.Context, marker *bucket.Version, restored *RestoredKey,
+) (isChanged bool, err error) {
 	current, err := r.HeadCurrent(ctx, marker.Key)
 	if err != nil {
 		return false, err
 	}
 	_, attributes := marker.GetAttributes(r.Syncer.GetDefaults().Directory)
-	if _, present := current.GetAttributes(attributes); current.Size > 0 || current.Metadata.HasAttributes() && present.GetPermissions() == attributes.GetPermissions() {
+	if _, present := current.GetAttributes(attributes); current.Size > 0 ||
+		current.Metadata.HasAttributes() && present.GetPermissions() == attributes.GetPermissions() {
 		return false, nil
 	}
 	if restored.WasDeleted = current.Version == ""; r.request.SelectsRemovedDirectories {
@@ -98,14 +102,17 @@ func (r *restorer) restoreReplacedMarker(ctx context.Context, marker *bucket.Ver
 	if r.request.IsDryRun {
 		return true, nil
 	}
-	source := &namespace.ExportSource{Snapshot: model.Snapshot{Stat: model.Stat{Kind: model.KindDirectory, Attributes: attributes}}}
+	source := &namespace.ExportSource{
+		Snapshot: model.Snapshot{Stat: model.Stat{Kind: model.KindDirectory, Attributes: attributes}},
+	}
 	if current.Key = marker.Key; !restored.WasDeleted {
 		source.Sync.Source = &current.ObjectRef
 	}
 	return true, r.uploadSource(ctx, source, marker.Version, &bucket.Version{Object: *current})
 }
 
-// checkDirectoryIsListable fails if the store would not list prefix, because a file has had its name or that of an ancestor.
+// checkDirectoryIsListable fails if the store would not list prefix, because a file has had its name or that of an
+// ancestor.
 func (r *restorer) checkDirectoryIsListable(ctx context.Context, prefix string) error {
 	if capabilities, err := r.Bucket.GetCapabilities(); err != nil || capabilities.ListsBelowObjects {
 		return err

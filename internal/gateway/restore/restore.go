@@ -59,7 +59,9 @@ func Run(ctx context.Context, c *admin.Client, options Options) (*Report, error)
 		}
 	}
 	// Each page reports the directories above its keys.
-	report, restoredByKey, foundCount := &Report{IsDryRun: options.IsDryRun, Keys: []RestoredKey{}}, map[string]RestoredKey{}, 0
+	report := &Report{IsDryRun: options.IsDryRun, Keys: []RestoredKey{}}
+	restoredByKey := map[string]RestoredKey{}
+	foundCount := 0
 	for hasMore := true; hasMore; request.IsSubtree = true {
 		reply, err := admin.CallGateway(ctx, c, key, restoreMethod, request)
 		if err != nil {
@@ -74,7 +76,8 @@ func Run(ctx context.Context, c *admin.Client, options Options) (*Report, error)
 		request.SelectsRemovedDirectories = request.SelectsRemovedDirectories || request.IsSubtree && reply.Next == ""
 	}
 	if foundCount == 0 {
-		return nil, status.Errorf(status.NotFound, "the bucket has no such version at or below %q; see duplexfs history", options.Path)
+		return nil, status.Errorf(status.NotFound,
+			"the bucket has no such version at or below %q; see duplexfs history", options.Path)
 	}
 	causeByStuckKey := request.CauseByStuckKey
 	if !options.IsDryRun {
@@ -93,7 +96,8 @@ func Run(ctx context.Context, c *admin.Client, options Options) (*Report, error)
 	return report, err
 }
 
-// hasAlias reports whether key is a current object beside a directory. Its plain name is then that of the directory alone.
+// hasAlias reports whether key is a current object beside a directory. Its plain name is then that of the directory
+// alone.
 func hasAlias(ctx context.Context, c *admin.Client, key string) (bool, error) {
 	if key == "" {
 		return false, nil
@@ -107,7 +111,9 @@ func hasAlias(ctx context.Context, c *admin.Client, key string) (bool, error) {
 
 // exportPendingChanges puts the content that a restore replaces into the history. It includes the
 // removal of any ancestor of path.
-func exportPendingChanges(ctx context.Context, c *admin.Client, path string) (causeByStuckKey map[string]string, err error) {
+func exportPendingChanges(
+	ctx context.Context, c *admin.Client, path string,
+) (causeByStuckKey map[string]string, err error) {
 	for index, character := range path {
 		if character != '/' {
 			continue
@@ -133,11 +139,14 @@ func (r *Report) Print(output io.Writer) {
 		} else if key.WasDeleted {
 			action = "undelete"
 		}
-		fmt.Fprintf(output, "%s\t%s\t%d\t%s%s\n", action, admin.FormatTime(key.Time), key.Size, admin.QuoteText(key.Key), suffix)
+		fmt.Fprintf(output, "%s\t%s\t%d\t%s%s\n", action, admin.FormatTime(key.Time), key.Size,
+			admin.QuoteText(key.Key), suffix)
 	}
 	if r.IsDryRun {
-		fmt.Fprintf(output, "To restore: %d. Unchanged: %d. This is a dry run. Nothing has changed.\n", len(r.Keys)-r.FailureCount, r.UnchangedCount)
+		fmt.Fprintf(output, "To restore: %d. Unchanged: %d. This is a dry run. Nothing has changed.\n",
+			len(r.Keys)-r.FailureCount, r.UnchangedCount)
 	} else {
-		fmt.Fprintf(output, "Restored: %d. Unchanged: %d. Failed: %d.\n", len(r.Keys)-r.FailureCount, r.UnchangedCount, r.FailureCount)
+		fmt.Fprintf(output, "Restored: %d. Unchanged: %d. Failed: %d.\n", len(r.Keys)-r.FailureCount, r.UnchangedCount,
+			r.FailureCount)
 	}
 }

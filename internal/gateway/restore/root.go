@@ -39,7 +39,8 @@ func (r *restorer) restoreRoot(ctx context.Context) error {
 		return err
 	}
 	root, err := r.Resolver.LookupName(ctx, model.RootRef.Location)
-	if err != nil || root.PermissionSource != model.PermissionsOwn || root.Attributes.GetPermissions() == defaults.Directory {
+	if err != nil || root.PermissionSource != model.PermissionsOwn ||
+		root.Attributes.GetPermissions() == defaults.Directory {
 		return err
 	}
 	if r.reply.Keys = append(r.reply.Keys, RestoredKey{Key: "/", Time: r.request.Time}); r.request.IsDryRun {

@@ -26,13 +26,15 @@ func (r *restorer) isRequested(version *bucket.Version) bool {
 	return version.Version == r.request.Version || !version.LastModified.After(r.request.Time)
 }
 
-// listsByStart reports whether the store lists the versions of a key by the start of their writes, although their end decides which is current.
+// listsByStart reports whether the store lists the versions of a key by the start of their writes, although their end
+// decides which is current.
 func (r *restorer) listsByStart() bool {
 	isByStart, _ := r.Bucket.ListsVersionsByStart() // No restore writes before the probe.
 	return isByStart
 }
 
-// sortByEnd sorts the history of one key from a store that listsByStart. Its times have whole seconds, so the listing decides a tie.
+// sortByEnd sorts the history of one key from a store that listsByStart. Its times have whole seconds, so the listing
+// decides a tie.
 func sortByEnd(history []bucket.Version) {
 	slices.SortStableFunc(history, func(left, right bucket.Version) int {
 		switch {
@@ -45,8 +47,11 @@ func sortByEnd(history []bucket.Version) {
 	})
 }
 
-// readHistory returns the history of key, from its current version back to the first that satisfies isLast, or to the oldest.
-func (r *restorer) readHistory(ctx context.Context, key string, isLast func(*bucket.Version) bool) (history []bucket.Version, isFound bool, err error) {
+// readHistory returns the history of key, from its current version back to the first that satisfies isLast, or to the
+// oldest.
+func (r *restorer) readHistory(
+	ctx context.Context, key string, isLast func(*bucket.Version) bool,
+) (history []bucket.Version, isFound bool, err error) {
 	needsSort := r.listsByStart()
 	if err := r.Bucket.ScanHistory(ctx, key, func(version *bucket.Version) bool {
 		history = append(history, *version)
@@ -102,8 +107,8 @@ func (r *restorer) listHistories(ctx context.Context) (histories [][]bucket.Vers
 	return append(histories[:max(0, len(histories)-1)], last), err
 }
 
-// selectPage is selectVersion for each key in one page of the subtree. It reports the files whose requested version has expired.
-// changedPrefixes have a current marker, but none of the requested time.
+// selectPage is selectVersion for each key in one page of the subtree. It reports the files whose requested version has
+// expired. changedPrefixes have a current marker, but none of the requested time.
 func (r *restorer) selectPage(ctx context.Context) (selected []bucket.Version, changedPrefixes []string, err error) {
 	histories, err := r.listHistories(ctx)
 	if err != nil {
@@ -124,7 +129,8 @@ func (r *restorer) selectPage(ctx context.Context) (selected []bucket.Version, c
 	return selected, changedPrefixes, admin.RunConcurrently(ctx, oldestVersions, r.reportIfExpired)
 }
 
-// reportIfExpired lists the key of oldest as failed if that version, which follows the requested time, has replaced another.
+// reportIfExpired lists the key of oldest as failed if that version, which follows the requested time, has replaced
+// another.
 func (r *restorer) reportIfExpired(ctx context.Context, oldest *bucket.Version) error {
 	if r.request.CauseByStuckKey[oldest.Key] != "" {
 		return nil
@@ -134,7 +140,8 @@ func (r *restorer) reportIfExpired(ctx context.Context, oldest *bucket.Version) 
 			return false, err
 		}
 		// A client can delete a key that never existed, so a recent delete marker shows nothing.
-		if engine.DescribeExport(&oldest.Object).Replaced != "" || oldest.IsDeleteMarker && r.Bucket.GetTime().Sub(oldest.LastModified) >= minExpiryAge {
+		if engine.DescribeExport(&oldest.Object).Replaced != "" ||
+			oldest.IsDeleteMarker && r.Bucket.GetTime().Sub(oldest.LastModified) >= minExpiryAge {
 			return false, errVersionExpired
 		}
 		return false, nil

@@ -116,7 +116,9 @@ func (r *restorer) restoreVersion(ctx context.Context, version *bucket.Version) 
 }
 
 // changeKey runs the idempotent function change. It records a failure in the reply, so that it stops no other key.
-func (r *restorer) changeKey(ctx context.Context, restored RestoredKey, change func(*RestoredKey) (isChanged bool, err error)) (isReported bool) {
+func (r *restorer) changeKey(
+	ctx context.Context, restored RestoredKey, change func(*RestoredKey) (isChanged bool, err error),
+) (isReported bool) {
 	err := r.checkAncestors(restored.Key)
 	if cause := r.request.CauseByStuckKey[restored.Key]; cause != "" {
 		err = errors.New(cause)
@@ -124,7 +126,8 @@ func (r *restorer) changeKey(ctx context.Context, restored RestoredKey, change f
 		for deadline, delay := clock.Now()+restoreRetryDuration, 50*time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
 			var isChanged bool
 			isChanged, err = change(&restored)
-			if isReported = isReported || isChanged; !bucket.IsTransient(err) || clock.Now() > deadline || clock.Sleep(ctx, delay) != nil {
+			if isReported = isReported || isChanged; !bucket.IsTransient(err) || clock.Now() > deadline ||
+				clock.Sleep(ctx, delay) != nil {
 				break
 			}
 		}
@@ -148,7 +151,8 @@ func makeRestoreNonce(source, replaced model.VersionID) uint64 {
 	return xxhash.Sum64String(string(source + " " + replaced))
 }
 
-// isRestored reports whether the first version of history is its last one, or the copy of it that an earlier run has made.
+// isRestored reports whether the first version of history is its last one, or the copy of it that an earlier run has
+// made.
 func (r *restorer) isRestored(ctx context.Context, history []bucket.Version) (bool, error) {
 	current, version := history[0], history[len(history)-1]
 	if len(history) == 1 || current.IsDeleteMarker {
@@ -160,7 +164,8 @@ func (r *restorer) isRestored(ctx context.Context, history []bucket.Version) (bo
 	return r.Syncer.IsOwnWrite(ctx, &current.Object, makeRestoreNonce(version.Version, history[1].Version), version.Size)
 }
 
-var errPermissionsUnknown = errors.New("the content is restored for its owner alone, because the bucket no longer has the marker that the file inherited from: check its owner and mode")
+var errPermissionsUnknown = errors.New("the content is restored for its owner alone, " +
+	"because the bucket no longer has the marker that the file inherited from: check its owner and mode")
 
 // copyVersion replaces the first version of history with a copy of its last one.
 func (r *restorer) copyVersion(ctx context.Context, history []bucket.Version) error {
@@ -183,13 +188,17 @@ func (r *restorer) copyVersion(ctx context.Context, history []bucket.Version) er
 	return warning
 }
 
-// uploadSource writes source, which restores version, unless its key has changed since the version or delete marker current.
-func (r *restorer) uploadSource(ctx context.Context, source *namespace.ExportSource, version model.VersionID, current *bucket.Version) error {
+// uploadSource writes source, which restores version, unless its key has changed since the version or delete marker
+// current.
+func (r *restorer) uploadSource(
+	ctx context.Context, source *namespace.ExportSource, version model.VersionID, current *bucket.Version,
+) error {
 	var replaced model.ObjectRef
 	if !current.IsDeleteMarker {
 		replaced = current.ObjectRef
 	}
-	if _, err := keytable.RecordDirectWrite.Call(ctx, r.Node, keytable.GetShard(current.Key, r.Node.ShardCount()), &keytable.DirectWrite{Key: current.Key}); err != nil {
+	if _, err := keytable.RecordDirectWrite.Call(ctx, r.Node, keytable.GetShard(current.Key, r.Node.ShardCount()),
+		&keytable.DirectWrite{Key: current.Key}); err != nil {
 		return err
 	}
 	source.Sync.Host = r.operator

@@ -19,24 +19,29 @@ func TestRestoreBringsBackADeletedTreeWithItsAttributes(t *testing.T) {
 		t.Skip("only root can change owners")
 	}
 	f := admintest.StartFixture(t, admintest.SmallCluster)
-	f.RunScript(0, `mkdir -p top/tree/{empty,sub}; cd top; chown 3:4 .; chmod 710 .; cd tree; echo a >sub/a; : >zero; seq 2000000 >large; ln -s sub/a link
-		echo file >replaced; echo early >removed-before; echo other >../tree2; chown -R 7:8 .; chmod 750 . sub; chmod 1700 empty; chmod 600 sub/a replaced`)
+	f.RunScript(0, `mkdir -p top/tree/{empty,sub}; cd top; chown 3:4 .; chmod 710 .; cd tree
+		echo a >sub/a; : >zero; seq 2000000 >large; ln -s sub/a link
+		echo file >replaced; echo early >removed-before; echo other >../tree2
+		chown -R 7:8 .; chmod 750 . sub; chmod 1700 empty; chmod 600 sub/a replaced`)
 	f.MarkTime()
 	f.PutObject("top/tree/replaced", "object")
 	f.RunScript(0, "rm top/tree/removed-before")
 	moment := f.MarkTime()
-	const describeTree = `stat -c %u:%g:%a top; find top/tree -printf '%p %y %U:%G %m %l\n' | sort; find top/tree -type f | sort | xargs sha256sum`
+	const describeTree = `stat -c %u:%g:%a top; find top/tree -printf '%p %y %U:%G %m %l\n' | sort; ` +
+		`find top/tree -type f | sort | xargs sha256sum`
 	expected := f.RunScript(0, describeTree)
 	f.RunScript(0, "echo later >top/tree/sub/a; echo later >top/tree/created-after")
 	f.RequireCommand("sync", "top")
 	f.RunScript(0, "rm -r top")
 
-	require.Regexp(t, `(?s)undelete .* top/tree/empty/\n.*To restore: 9\.`, f.RequireCommand("restore", "top/tree", "--at", moment, "--dry-run"))
+	require.Regexp(t, `(?s)undelete .* top/tree/empty/\n.*To restore: 9\.`,
+		f.RequireCommand("restore", "top/tree", "--at", moment, "--dry-run"))
 	require.Empty(t, f.RunScript(0, "ls"))
 	f.DenyExports("top/tree/zero")
 	f.RequireCommandError("keys that could not be restored: 1", "restore", "top/tree", "--at", moment)
 	f.SetStoreFaults(control.Faults{})
-	require.Contains(t, f.RequireCommand("restore", filepath.Join(f.Hosts[0].MountPath, "top/tree"), "--at", moment), "Restored: 1. Unchanged: 7.")
+	require.Contains(t, f.RequireCommand("restore", filepath.Join(f.Hosts[0].MountPath, "top/tree"), "--at", moment),
+		"Restored: 1. Unchanged: 7.")
 	require.Equal(t, expected, f.RunScript(0, describeTree))
 	require.Equal(t, "tree", f.RunScript(0, "ls top"))
 	f.RequireCommand("fsck", "--content")

@@ -77,7 +77,8 @@ func (f *Fixture) RunScript(host int, script string, arguments ...string) string
 // HoldLock returns once a process holds an exclusive lock on path. That process runs finalScript,
 // with the file as descriptor 3, when finish is called.
 func (f *Fixture) HoldLock(host int, path, finalScript string) (finish func() error) {
-	command := exec.Command("bash", f.MakeScriptArguments(host, `exec 3<>"$1"; flock 3; echo; read -r || true; `+finalScript, path)...)
+	command := exec.Command("bash",
+		f.MakeScriptArguments(host, `exec 3<>"$1"; flock 3; echo; read -r || true; `+finalScript, path)...)
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	require.NoError(f.T, errors.Join(inputErr, outputErr, command.Start()))
@@ -137,7 +138,8 @@ func (f *Fixture) SetStoreFaults(faults control.Faults) {
 func (f *Fixture) CreateConflict(path string) admin.Conflict {
 	f.T.Helper()
 	f.RunScript(0, `mkdir -p "$(dirname "$1")"; echo base >"$1"
-		perl -e 'open A, "+<", $ARGV[0] and open B, "+<", $ARGV[0] and syswrite A, "first" and syswrite B, "other" and close A and !close B or die $!' "$1"`, path)
+		perl -e 'open A, "+<", $ARGV[0] and open B, "+<", $ARGV[0]
+			and syswrite A, "first" and syswrite B, "other" and close A and !close B or die $!' "$1"`, path)
 	for _, conflict := range GetReport[[]admin.Conflict](f, "conflicts", "list") {
 		if conflict.OriginalPath == path && conflict.Kind == admin.KindConflict {
 			return conflict

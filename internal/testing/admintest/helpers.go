@@ -20,7 +20,9 @@ var SmallCluster = devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1}
 // WaitForText repeats fetch until its result matches the regular expression pattern.
 func (f *Fixture) WaitForText(pattern string, fetch func() string) {
 	f.T.Helper()
-	require.EventuallyWithT(f.T, func(collect *assert.CollectT) { assert.Regexp(collect, pattern, fetch()) }, ConditionTimeout, 100*time.Millisecond)
+	require.EventuallyWithT(f.T, func(collect *assert.CollectT) {
+		assert.Regexp(collect, pattern, fetch())
+	}, ConditionTimeout, 100*time.Millisecond)
 }
 
 func (f *Fixture) WaitForStatusText(pattern string) {
@@ -48,13 +50,19 @@ func (f *Fixture) RequirePermissions(expected map[string]string) {
 }
 
 func (f *Fixture) PutArchivedObject(key string) {
-	_, err := f.Bucket.Put(f.T.Context(), key, &bucket.Metadata{Headers: map[string]string{"x-amz-storage-class": "GLACIER"}}, bucket.Condition{}, []byte("body"))
+	_, err := f.Bucket.Put(f.T.Context(), key, &bucket.Metadata{
+		Headers: map[string]string{"x-amz-storage-class": "GLACIER"},
+	}, bucket.Condition{}, []byte("body"))
 	require.NoError(f.T, err)
 }
 
 // DenyPermissionRecords keeps the gateways from storing the permissions that objects lack.
 func (f *Fixture) DenyPermissionRecords() {
-	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Deny, Operations: []string{"PutObject"}, KeyPrefix: bucket.ReservedPrefix + "permissions/"}}})
+	f.SetStoreFaults(control.Faults{
+		Rules: []control.Rule{
+			{Action: control.Deny, Operations: []string{"PutObject"}, KeyPrefix: bucket.ReservedPrefix + "permissions/"},
+		},
+	})
 }
 
 // SaveLockedFile is a final script for HoldLock.
@@ -78,13 +86,15 @@ func (f *Fixture) RequireCommandError(expected string, arguments ...string) {
 	require.ErrorContains(f.T, err, expected)
 }
 
-// DelayWalk keeps the next move of prefix from reaching its subdirectories: a walk pauses when about 16,000 keys await their copies.
+// DelayWalk keeps the next move of prefix from reaching its subdirectories: a walk pauses when about 16,000 keys await
+// their copies.
 func (f *Fixture) DelayWalk(prefix string) {
 	var group errgroup.Group
 	group.SetLimit(64)
 	for index := range 18_000 {
 		group.Go(func() error {
-			_, err := f.Bucket.Put(f.T.Context(), fmt.Sprintf("%s%05d", prefix, index), nil, bucket.Condition{Unconditional: true})
+			_, err := f.Bucket.Put(f.T.Context(), fmt.Sprintf("%s%05d", prefix, index), nil,
+				bucket.Condition{Unconditional: true})
 			return err
 		})
 	}

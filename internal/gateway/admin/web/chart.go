@@ -26,7 +26,10 @@ var chartDefinitions = []chartDefinition{
 		{"99th percentile of transfers", seriesTransferLatency},
 	}},
 	{"lag", "Lag (seconds)", []lineDefinition{{"import", seriesImportLag}, {"export", seriesExportLag}}},
-	{"backlog", "Backlog (keys)", []lineDefinition{{"import", seriesImportBacklog}, {"export", seriesExportBacklog}, {"move", seriesMoveBacklog}}},
+	{
+		"backlog", "Backlog (keys)",
+		[]lineDefinition{{"import", seriesImportBacklog}, {"export", seriesExportBacklog}, {"move", seriesMoveBacklog}},
+	},
 }
 
 // chart is drawn in seconds and negated values, which ViewBox scales.

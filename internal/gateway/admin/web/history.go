@@ -90,7 +90,8 @@ func (h *history) recordSamples(ctx context.Context) {
 
 // fetchSamples asks every gateway, and remembers the address of its page.
 func (h *history) fetchSamples(ctx context.Context) (samples []*nodeSample) {
-	replies := membership.CallNodes(ctx, h.router, h.router.Topology().ListNodes(), sampleTimeout, sampleMethod, &wire.Empty{})
+	replies := membership.CallNodes(ctx, h.router, h.router.Topology().ListNodes(), sampleTimeout, sampleMethod,
+		&wire.Empty{})
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, reply := range replies {
@@ -105,7 +106,8 @@ func (h *history) fetchSamples(ctx context.Context) (samples []*nodeSample) {
 func (h *history) recordPoint(ctx context.Context) {
 	points, _ := h.getRecords()
 	if len(points) == 0 {
-		for _, reply := range membership.CallNodes(ctx, h.router, h.router.Topology().ListNodes(), sampleTimeout, historyMethod, &wire.Empty{}) {
+		for _, reply := range membership.CallNodes(ctx, h.router, h.router.Topology().ListNodes(), sampleTimeout,
+			historyMethod, &wire.Empty{}) {
 			if reply.Err == nil && len(reply.Response.Points) > len(points) {
 				points = shiftPoints(reply.Response.Points, clock.Now())
 			}

@@ -114,11 +114,13 @@ func (s *Server) servePage(writer http.ResponseWriter, request *http.Request) {
 		content.Charts = append(content.Charts, buildChart(definition, points, clock.Now()))
 	}
 	content.ConflictCount = len(content.Conflicts)
-	content.Moves, content.StuckKeys, content.Conflicts = limitRows(content.Moves), limitRows(content.StuckKeys), limitRows(content.Conflicts)
+	content.Moves, content.StuckKeys, content.Conflicts = limitRows(content.Moves), limitRows(content.StuckKeys),
+		limitRows(content.Conflicts)
 
 	header := writer.Header()
 	header.Set("Content-Type", "text/html; charset=utf-8")
-	header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; connect-src 'self'; frame-ancestors 'none'")
+	header.Set("Content-Security-Policy",
+		"default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; connect-src 'self'; frame-ancestors 'none'")
 	header.Set("Cache-Control", "no-store")
 	if err := getPageTemplate().Execute(writer, content); err != nil {
 		slog.Debug("the status page was not delivered", "error", err)

@@ -33,8 +33,10 @@ type Config struct {
 // AddFlags binds config to flags.
 func AddFlags(flags *pflag.FlagSet, config *Config) {
 	flags.StringVar(&config.Listen, "http-listen", "", "`address` of the status page, /metrics, /healthz and /readyz")
-	flags.StringVar(&config.URL, "http-url", "", "`URL` under which other status pages link to this one (default: from --http-listen and --advertise)")
-	flags.StringVar(&config.TokenFile, "http-token-file", "", "`file` with the token for the status page and /metrics; required unless --http-listen is a loopback address")
+	flags.StringVar(&config.URL, "http-url", "",
+		"`URL` under which other status pages link to this one (default: from --http-listen and --advertise)")
+	flags.StringVar(&config.TokenFile, "http-token-file", "",
+		"`file` with the token for the status page and /metrics; required unless --http-listen is a loopback address")
 }
 
 // Server records this gateway's recent metrics and, if configured, serves the endpoint.
@@ -75,7 +77,8 @@ func (c Config) resolveAddressAndToken() (address *net.TCPAddr, token string, er
 	if address, err = net.ResolveTCPAddr("tcp", c.Listen); err != nil {
 		return nil, "", fmt.Errorf("--http-listen: %w", err)
 	}
-	if parsed, err := url.Parse(c.URL); c.URL != "" && (err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https") {
+	if parsed, err := url.Parse(c.URL); c.URL != "" &&
+		(err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, "", fmt.Errorf("--http-url %q is not an http or https URL", c.URL)
 	}
 	if c.TokenFile != "" {
@@ -117,7 +120,8 @@ func requireLoopbackHost(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		host := (&url.URL{Host: request.Host}).Hostname()
 		if address, _ := netip.ParseAddr(host); host != "localhost" && !address.IsLoopback() {
-			http.Error(writer, "without --http-token-file, the Host header must be localhost or a loopback address", http.StatusForbidden)
+			http.Error(writer, "without --http-token-file, the Host header must be localhost or a loopback address",
+				http.StatusForbidden)
 			return
 		}
 		next.ServeHTTP(writer, request)
