@@ -1,6 +1,3 @@
-// Package recovery owns `duplexfs recover`, which returns a cluster to service after shards have lost their majority:
-// it writes what the surviving replicas have to the bucket, and starts the shards empty. It also keeps the records in
-// the bucket that must outlive a majority, namely revocations and the removals of lost gateways.
 package recovery
 
 import (

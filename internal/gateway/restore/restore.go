@@ -1,5 +1,3 @@
-// Package restore owns `duplexfs restore`, which makes earlier versions of files and directories current again, with
-// the permissions that they had.
 package restore
 
 import (
