@@ -42,7 +42,8 @@ func (emptyFileSystem) GetAttr(_ <-chan struct{}, _ *fuse.GetAttrIn, out *fuse.A
 
 func BenchmarkFUSERoundTrip(b *testing.B) {
 	directory := b.TempDir()
-	server, err := fuse.NewServer(emptyFileSystem{fuse.NewDefaultRawFileSystem()}, directory, &fuse.MountOptions{DirectMount: true})
+	server, err := fuse.NewServer(emptyFileSystem{fuse.NewDefaultRawFileSystem()}, directory,
+		&fuse.MountOptions{DirectMount: true})
 	require.NoError(b, err)
 	go server.Serve()
 	defer func() { require.NoError(b, server.Unmount()) }()

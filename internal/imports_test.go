@@ -17,7 +17,8 @@ const importPrefix = "duplexfs.dev/duplexfs/internal/"
 
 // listPackages returns a list field of `go list` for each package. Paths below internal/ are relative to it.
 func listPackages(t *testing.T, field string) map[string][]string {
-	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{if .GoFiles}}{{.ImportPath}} {{join .`+field+` " "}}{{end}}`, "./...").Output()
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-f",
+		`{{if .GoFiles}}{{.ImportPath}} {{join .`+field+` " "}}{{end}}`, "./...").Output()
 	require.NoError(t, err)
 	listByPackage := map[string][]string{}
 	for line := range strings.Lines(strings.ReplaceAll(string(output), importPrefix, "")) {
@@ -40,7 +41,8 @@ func readPackageTable(t *testing.T) map[string]layer {
 		return names
 	}
 	layerByDirectory := map[string]layer{}
-	for _, row := range regexp.MustCompile("(?m)^\\| `(\\w+)/` \\|[^|]*\\|([^|]*)\\|([^|]*)\\|$").FindAllStringSubmatch(string(page), -1) {
+	for _, row := range regexp.MustCompile("(?m)^\\| `(\\w+)/` \\|[^|]*\\|([^|]*)\\|([^|]*)\\|$").
+		FindAllStringSubmatch(string(page), -1) {
 		layerByDirectory[row[1]] = layer{listNames(row[2]), append(listNames(row[3]), row[1])}
 	}
 	return layerByDirectory
@@ -54,7 +56,8 @@ func TestPackageTableIsTheDirectoryTree(t *testing.T) {
 		}
 	}
 	isTopLevel := func(path string) bool { return !strings.Contains(path, "/") }
-	require.ElementsMatch(t, slices.DeleteFunc(slices.Sorted(maps.Keys(listPackages(t, "Imports"))), isTopLevel), documented)
+	require.ElementsMatch(t,
+		slices.DeleteFunc(slices.Sorted(maps.Keys(listPackages(t, "Imports"))), isTopLevel), documented)
 }
 
 func TestImportsFollowThePackageTable(t *testing.T) {
@@ -65,7 +68,8 @@ func TestImportsFollowThePackageTable(t *testing.T) {
 		for _, imported := range imports {
 			if _, isOwn := importsByPackage[imported]; isOwn {
 				importedDirectory, _, _ := strings.Cut(imported, "/")
-				assert.Contains(t, layerByDirectory[directory].importableDirectories, importedDirectory, "%s imports %s", importer, imported)
+				assert.Contains(t, layerByDirectory[directory].importableDirectories, importedDirectory, "%s imports %s",
+					importer, imported)
 			}
 		}
 	}

@@ -39,9 +39,14 @@ type benchFunction func(ctx context.Context, info *devcluster.Info) (report any,
 func addBenchmark(command *cobra.Command, defaultHosts, defaultSeedObjects int, run benchFunction) *benchTarget {
 	target := &benchTarget{}
 	target.addFlags(command.Flags(), defaultHosts, defaultSeedObjects)
-	command.Flags().StringVar(&target.infoPath, "cluster", "", "cluster.json of a running cluster (default: start a temporary one)")
-	command.Flags().StringVar(&target.config.Directory, "dir", "", "keep the temporary cluster's data and logs in this directory")
-	for _, name := range []string{"dir", "gateways", "stores", "hosts", "store-profile", "round-trip", "seed-objects", "pprof", "gateway-arg", "store-arg", "mount-arg"} {
+	command.Flags().StringVar(&target.infoPath, "cluster", "",
+		"cluster.json of a running cluster (default: start a temporary one)")
+	command.Flags().StringVar(&target.config.Directory, "dir", "",
+		"keep the temporary cluster's data and logs in this directory")
+	for _, name := range []string{
+		"dir", "gateways", "stores", "hosts", "store-profile", "round-trip", "seed-objects", "pprof", "gateway-arg",
+		"store-arg", "mount-arg",
+	} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	command.MarkFlagsMutuallyExclusive("cluster", "product-binary")
@@ -59,7 +64,9 @@ func addBenchmark(command *cobra.Command, defaultHosts, defaultSeedObjects int, 
 	return target
 }
 
-func (t *benchTarget) runBenchmark(ctx context.Context, mountPaths []string, run benchFunction) (report any, err error) {
+func (t *benchTarget) runBenchmark(
+	ctx context.Context, mountPaths []string, run benchFunction,
+) (report any, err error) {
 	info := &devcluster.Info{}
 	if t.infoPath != "" {
 		if info, err = devcluster.ReadInfo(t.infoPath); err != nil {

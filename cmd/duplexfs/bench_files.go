@@ -51,5 +51,6 @@ func init() {
 	addBenchmark(command, 16, 0, func(ctx context.Context, info *devcluster.Info) (any, error) {
 		return files.RunOperations(ctx, info.GetMountPaths(), entryCount)
 	})
-	command.Flags().IntVar(&entryCount, "entries", 10_000, "files in the directory that ls -l lists; the other phases use at most 20,000")
+	command.Flags().IntVar(&entryCount, "entries", 10_000,
+		"files in the directory that ls -l lists; the other phases use at most 20,000")
 }

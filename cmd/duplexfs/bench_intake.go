@@ -28,7 +28,10 @@ func init() {
 	flags.IntVar(&config.PutRate, "rate", 1500, "PUTs per second of all generators")
 	flags.DurationVar(&config.Duration, "duration", 30*time.Second, "length of the load")
 	flags.DurationVar(&config.ListInterval, "interval", time.Second, "minimum time between two listings of one host")
-	flags.IntVar(&config.GeneratorCount, "generators", 1, "number of processes that share the load, each with equally many mounts")
-	flags.IntVar(&config.GeneratorIndex, "generator-index", 0, "index of this process among --generators; process 0 reports the whole run")
-	flags.Int64Var(&startAt, "start-at", 0, "Unix time in seconds at which the load starts (default: after the preparation)")
+	flags.IntVar(&config.GeneratorCount, "generators", 1,
+		"number of processes that share the load, each with equally many mounts")
+	flags.IntVar(&config.GeneratorIndex, "generator-index", 0,
+		"index of this process among --generators; process 0 reports the whole run")
+	flags.Int64Var(&startAt, "start-at", 0,
+		"Unix time in seconds at which the load starts (default: after the preparation)")
 }

@@ -53,7 +53,9 @@ func (f *networkFlags) serve(ctx context.Context) (err error) {
 	handler := debugserver.NewHandler(rpc.NewMux(), false)
 	for address, target := range f.targetByAddress {
 		relay := network.StartRelay(ctx, f.roundTrip)
-		handler.HandleFunc("PUT "+network.GetDegradePath(address), func(http.ResponseWriter, *http.Request) { relay.DegradeLink() })
+		handler.HandleFunc("PUT "+network.GetDegradePath(address), func(http.ResponseWriter, *http.Request) {
+			relay.DegradeLink()
+		})
 		startServer(address, func(listener net.Listener) error { return relay.Serve(ctx, listener, target) })
 	}
 	if err != nil {

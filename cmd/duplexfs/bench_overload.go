@@ -49,5 +49,6 @@ func init() {
 }
 
 func addGatewayCoresFlag(command *cobra.Command, coreCount *int) {
-	command.Flags().IntVar(coreCount, "gateway-cores", 0, "number of cores that all gateways share during the load (default: no limit)")
+	command.Flags().IntVar(coreCount, "gateway-cores", 0,
+		"number of cores that all gateways share during the load (default: no limit)")
 }

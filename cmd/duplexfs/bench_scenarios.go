@@ -24,13 +24,17 @@ func init() {
 	})
 	flags := command.Flags()
 	flags.IntVar(&config.FileCount, "files", 3_000_000, "number of files")
-	flags.BoolVar(&config.IsFlat, "flat", false, "put all files into one directory instead of ten into each claim directory")
-	flags.IntVar(&config.WriteRate, "write-rate", 1000, "API overwrites, additions and deletes per second under the old prefix")
-	flags.Float64Var(&config.PrefixWriteRate, "prefix-write-rate", 0, "writes per second beyond which the store answers SlowDown; Amazon S3 starts at 3500; 0 is unlimited")
+	flags.BoolVar(&config.IsFlat, "flat", false,
+		"put all files into one directory instead of ten into each claim directory")
+	flags.IntVar(&config.WriteRate, "write-rate", 1000,
+		"API overwrites, additions and deletes per second under the old prefix")
+	flags.Float64Var(&config.PrefixWriteRate, "prefix-write-rate", 0,
+		"writes per second beyond which the store answers SlowDown; Amazon S3 starts at 3500; 0 is unlimited")
 	flags.StringVar(&config.ProfileDirectory, "profile-dir", "",
 		"write profiles and metrics of the first 10 s of the move to this `directory`")
 	flags.BoolVar(&config.KillGateway, "kill-gateway", false, "kill a gateway during the move")
-	flags.BoolVar(&config.RenameAgain, "rename-again", false, "rename the directory a second time during the move, and back")
+	flags.BoolVar(&config.RenameAgain, "rename-again", false,
+		"rename the directory a second time during the move, and back")
 }
 
 func init() {
@@ -73,7 +77,9 @@ func init() {
 		failover.Cluster = target.temporary
 		return scenario.RunFailover(ctx, config, failover)
 	})
-	command.Flags().StringVar(&failover.Fault, "fault", "kill", "kill or pause (one gateway), stutter (it stops for 400 ms in every 800), delay (its link gets 100 ms and 2% loss; needs --round-trip) or outage (all are down for 3 s)")
+	command.Flags().StringVar(&failover.Fault, "fault", "kill",
+		"kill or pause (one gateway), stutter (it stops for 400 ms in every 800), delay (its link gets 100 ms and 2% loss; "+
+			"needs --round-trip) or outage (all are down for 3 s)")
 	command.Flags().BoolVar(&failover.KillStore, "kill-store", false, "kill a store node at the same time")
 }
 
@@ -88,8 +94,10 @@ func init() {
 	addClaimsBenchmark(command, func(ctx context.Context, config claims.Config) (any, error) {
 		return scenario.RunHotSpot(ctx, config, kind, interval)
 	})
-	command.Flags().StringVar(&kind, "kind", "document", "document (read by all hosts), lock (edited by all hosts) or directory (takes all new keys)")
-	command.Flags().DurationVar(&interval, "interval", 50*time.Millisecond, "minimum time between two uses of the document or lock by one host")
+	command.Flags().StringVar(&kind, "kind", "document",
+		"document (read by all hosts), lock (edited by all hosts) or directory (takes all new keys)")
+	command.Flags().DurationVar(&interval, "interval", 50*time.Millisecond,
+		"minimum time between two uses of the document or lock by one host")
 }
 
 func init() {

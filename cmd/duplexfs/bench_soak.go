@@ -23,7 +23,9 @@ func init() {
 		Example: "  duplexfs bench soak --load 0.05 --duration 1h",
 	}
 	config.CompareSides = func(ctx context.Context) (*admin.CheckReport, error) {
-		options := toolOptions{gateways: config.Claims.Cluster.GetGatewayAddresses(), tlsDirectory: config.Claims.Cluster.AdminTLSDirectory}
+		options := toolOptions{
+			gateways: config.Claims.Cluster.GetGatewayAddresses(), tlsDirectory: config.Claims.Cluster.AdminTLSDirectory,
+		}
 		router, err := options.connectRouter(ctx)
 		if err != nil {
 			return nil, err
@@ -40,7 +42,8 @@ func init() {
 	})
 	target.config.FaultInjection = true
 	flags := command.Flags()
-	flags.StringSliceVar(&faultPatterns, "faults", soak.DefaultFaults, "names or glob patterns of the faults of duplexfs verify, or none")
+	flags.StringSliceVar(&faultPatterns, "faults", soak.DefaultFaults,
+		"names or glob patterns of the faults of duplexfs verify, or none")
 	flags.DurationVar(&config.FaultInterval, "fault-interval", time.Minute, "mean time between two faults of one domain")
 	flags.BoolVar(&config.RequireNoErrors, "require-no-errors", false, "fail if an operation fails")
 	command.MarkFlagsMutuallyExclusive("cluster", "faults")

@@ -24,7 +24,8 @@ import (
 func init() {
 	group := newCommandGroup("certificate", "List, revoke, renew and issue certificates")
 	addSystemCommand(group, operationTimeout, listCertificates, &cobra.Command{
-		Use: "list", Short: "List the gateways, hosts and administrators that hold a certificate", Example: "  duplexfs certificate list",
+		Use: "list", Short: "List the gateways, hosts and administrators that hold a certificate",
+		Example: "  duplexfs certificate list",
 	})
 
 	var isSerial bool
@@ -43,7 +44,8 @@ func init() {
 		}
 		return printCredentials(call.toolOptions, call.tlsDirectory)
 	}, &cobra.Command{
-		Use: "renew", Short: "Renew the certificate in --tls-dir now; running gateways and mounts do so by themselves", Example: "  duplexfs certificate renew",
+		Use: "renew", Short: "Renew the certificate in --tls-dir now; running gateways and mounts do so by themselves",
+		Example: "  duplexfs certificate renew",
 	})
 
 	addExportCommand(group)
@@ -85,7 +87,8 @@ func revokeCertificate(ctx context.Context, call systemCall, isSerial bool) erro
 		}
 	}
 	if err := recovery.StoreRevocations(ctx, admin.NewClient(call.client.Router), serials); err != nil {
-		return fmt.Errorf("the certificate is revoked, but duplexfs recover could undo that; repeat the command to record it in the bucket: %w", err)
+		return fmt.Errorf("the certificate is revoked, but duplexfs recover could undo that; "+
+			"repeat the command to record it in the bucket: %w", err)
 	}
 	if len(revoked.Holders) == 0 {
 		fmt.Fprintf(os.Stderr, "Serial %s is revoked, but the cluster has never seen that certificate.\n", request.Serial)
@@ -108,7 +111,10 @@ func printHolders(call systemCall, holders []enrollment.Holder) error {
 	rows := []holderRow{}
 	for _, holder := range holders {
 		grant := holder.Grant
-		row := holderRow{grant.Name, grant.Role.String(), grant.Prefix, grant.ReadOnly, grant.RootSquash, time.Unix(holder.GetExpiry(), 0).UTC(), holder.IsRevoked, nil}
+		row := holderRow{
+			grant.Name, grant.Role.String(), grant.Prefix, grant.ReadOnly, grant.RootSquash,
+			time.Unix(holder.GetExpiry(), 0).UTC(), holder.IsRevoked, nil,
+		}
 		for _, certificate := range holder.Certificates {
 			row.Serials = append(row.Serials, certificate.Serial)
 		}
@@ -117,7 +123,8 @@ func printHolders(call systemCall, holders []enrollment.Holder) error {
 	return call.printReport(rows, func(output io.Writer) {
 		fmt.Fprintln(output, "NAME\tROLE\tPREFIX\tREAD-ONLY\tROOT-SQUASH\tEXPIRES\tREVOKED")
 		for _, row := range rows {
-			fmt.Fprintf(output, "%s\t%s\t%q\t%t\t%t\t%s\t%t\n", row.Name, row.Role, row.Prefix, row.ReadOnly, row.RootSquash, row.Expires.Format(time.RFC3339), row.Revoked)
+			fmt.Fprintf(output, "%s\t%s\t%q\t%t\t%t\t%s\t%t\n", row.Name, row.Role, row.Prefix, row.ReadOnly, row.RootSquash,
+				row.Expires.Format(time.RFC3339), row.Revoked)
 		}
 	})
 }
@@ -128,8 +135,11 @@ func printCredentials(options *toolOptions, tlsDirectory string) error {
 		return err
 	}
 	identity, expiry := credentials.Identity(), credentials.Certificate().Leaf.NotAfter
-	return options.printReport(map[string]any{"name": identity.Name, "serial": identity.Serial, "expires": expiry}, func(output io.Writer) {
-		fmt.Fprintf(output, "%s has certificate %s of %s, valid until %s.\n", tlsDirectory, identity.Serial, identity.Name, expiry.Format(time.RFC3339))
+	return options.printReport(map[string]any{
+		"name": identity.Name, "serial": identity.Serial, "expires": expiry,
+	}, func(output io.Writer) {
+		fmt.Fprintf(output, "%s has certificate %s of %s, valid until %s.\n", tlsDirectory, identity.Serial, identity.Name,
+			expiry.Format(time.RFC3339))
 	})
 }
 
@@ -140,7 +150,8 @@ func rotateAuthority(ctx context.Context, call systemCall) error {
 		if outdated := inventory.ListOutdated(); len(outdated) > 0 && inventory.Phase != enrollment.PhaseStable {
 			bar.Set(int64(50*int(inventory.Phase) - 50*len(outdated)/len(inventory.Holders)))
 			notices.Do(func() {
-				fmt.Fprintf(os.Stderr, "Phase %d of 2 waits for %d holders, among them %s\n", inventory.Phase, len(outdated), strings.Join(outdated[:min(len(outdated), 10)], ", "))
+				fmt.Fprintf(os.Stderr, "Phase %d of 2 waits for %d holders, among them %s\n", inventory.Phase, len(outdated),
+					strings.Join(outdated[:min(len(outdated), 10)], ", "))
 			})
 		}
 	})

@@ -37,11 +37,14 @@ func init() {
 		Short: "Keep either side of a conflict, or both",
 		Long: "Keep either side of a conflict, or both. Discarded content remains in the bucket's version history.\n" +
 			"A retained copy accepts only --keep current, which deletes it.",
-		Example: "  duplexfs conflicts resolve claims/scan.conflict-20270107T184927Z-host12-7f3a.pdf --keep both --name scan-2.pdf",
-		Args:    cobra.ExactArgs(1),
+		Example: "  duplexfs conflicts resolve claims/scan.conflict-20270107T184927Z-host12-7f3a.pdf --keep both " +
+			"--name scan-2.pdf",
+		Args: cobra.ExactArgs(1),
 	})
-	resolve.Flags().StringVar(&options.keep, "keep", "", "current deletes the copy; copy renames it over the original; both gives it an ordinary name")
-	resolve.Flags().StringVar(&options.name, "name", "", "new name of the copy under --keep both (default: its name with .kept- for .conflict-)")
+	resolve.Flags().StringVar(&options.keep, "keep", "",
+		"current deletes the copy; copy renames it over the original; both gives it an ordinary name")
+	resolve.Flags().StringVar(&options.name, "name", "",
+		"new name of the copy under --keep both (default: its name with .kept- for .conflict-)")
 }
 
 type conflictListOptions struct {
@@ -111,7 +114,8 @@ func showConflict(ctx context.Context, call systemCall) error {
 type resolveOptions struct{ keep, name string }
 
 func (o *resolveOptions) resolveConflict(ctx context.Context, call systemCall) error {
-	resolution, err := admin.NewClient(call.client.Router).ResolveConflict(ctx, call.arguments[0], admin.Side(o.keep), o.name)
+	resolution, err := admin.NewClient(call.client.Router).ResolveConflict(ctx, call.arguments[0],
+		admin.Side(o.keep), o.name)
 	if err != nil {
 		return err
 	}

@@ -18,9 +18,10 @@ func init() {
 		RunE: func(command *cobra.Command, _ []string) error {
 			output := command.OutOrStdout()
 			fmt.Fprintln(output, "Starting 3 gateways, 3 nodes of a simulated S3 store, and the mounts h0 and h1.")
-			err := devcluster.WithCluster(command.Context(), devcluster.Config{Hosts: 2}, func(cluster *devcluster.Cluster) error {
-				return demo.Run(command.Context(), cluster, output)
-			})
+			err := devcluster.WithCluster(command.Context(), devcluster.Config{Hosts: 2},
+				func(cluster *devcluster.Cluster) error {
+					return demo.Run(command.Context(), cluster, output)
+				})
 			if err == nil {
 				fmt.Fprintln(output, "\nThe cluster is stopped and deleted. `duplexfs dev` starts one that you can use yourself.")
 			}

@@ -24,7 +24,8 @@ func init() {
 		Example: "  duplexfs fsck claims/2027 --content",
 		Args:    cobra.MaximumNArgs(1),
 	}).Flags()
-	flags.BoolVar(&options.CompareContent, "content", false, "compare version ids and every byte, instead of ETags and sizes")
+	flags.BoolVar(&options.CompareContent, "content", false,
+		"compare version ids and every byte, instead of ETags and sizes")
 	flags.DurationVar(&options.SettleTime, "settle", time.Minute, "time for a change in flight to reach the other side")
 }
 

@@ -41,6 +41,7 @@ func importPrefix(ctx context.Context, call systemCall) error {
 	report.Seconds = time.Since(start).Seconds()
 	report.Rate = float64(report.KeyCount) / report.Seconds
 	return call.printReport(report, func(output io.Writer) {
-		fmt.Fprintf(output, "%q is imported. This run listed %d keys in %.1f s.\n", call.arguments[0], report.KeyCount, report.Seconds)
+		fmt.Fprintf(output, "%q is imported. This run listed %d keys in %.1f s.\n", call.arguments[0], report.KeyCount,
+			report.Seconds)
 	})
 }

@@ -31,8 +31,10 @@ func init() {
 		},
 	}
 	options.addFlags(command)
-	command.Flags().IntVar(&shardCount, "shards", bootstrap.DefaultShardCount, "shard count, fixed for the life of the cluster; at least twice the most gateways that you expect")
-	command.Flags().IntVar(&replicaCount, "replicas", shard.DefaultReplicaCount, "replicas of each shard, given enough gateways")
+	command.Flags().IntVar(&shardCount, "shards", bootstrap.DefaultShardCount,
+		"shard count, fixed for the life of the cluster; at least twice the most gateways that you expect")
+	command.Flags().IntVar(&replicaCount, "replicas", shard.DefaultReplicaCount,
+		"replicas of each shard, given enough gateways")
 	command.Flags().StringVar(&site.AuthorityDirectory, "authority", "",
 		"`directory` from duplexfs certificate export-ca, so that the hosts of an earlier cluster keep their certificates")
 	command.Flags().Uint64Var(&site.Number, "site", 0, "with --authority: 2, or one more than that of the earlier cluster")
@@ -52,16 +54,20 @@ func (o *setupOptions) addFlags(command *cobra.Command) {
 	shard.AddFlags(&nodeFlags, &shard.Config{})
 	o.gatewayFlags.AddFlag(nodeFlags.Lookup("zone"))
 	o.gatewayFlags.AddFlag(nodeFlags.Lookup("debug-listen"))
-	o.gatewayFlags.String("advertise", "", "`host:port` at which other machines reach this gateway (required for a gateway)")
+	o.gatewayFlags.String("advertise", "",
+		"`host:port` at which other machines reach this gateway (required for a gateway)")
 	bucket.AddFlags(&o.gatewayFlags, &bucket.Config{})
 	flags := command.Flags()
 	flags.AddFlagSet(&o.gatewayFlags)
-	flags.StringVar(&o.directory, "dir", "", "`directory` for tls/ and data/ (default: "+bootstrap.DefaultGatewayDirectory+" on a gateway, otherwise that of --config)")
+	flags.StringVar(&o.directory, "dir", "", "`directory` for tls/ and data/ (default: "+bootstrap.DefaultGatewayDirectory+
+		" on a gateway, otherwise that of --config)")
 	flags.BoolVar(&o.output.printsJSON, "json", false, "print JSON")
 }
 
 func (o *setupOptions) buildOptions() bootstrap.Options {
-	options := bootstrap.Options{ConfigPath: cmp.Or(getConfigurationPath(), config.DefaultPath), Directory: o.directory, Gateway: map[string]string{}}
+	options := bootstrap.Options{
+		ConfigPath: cmp.Or(getConfigurationPath(), config.DefaultPath), Directory: o.directory, Gateway: map[string]string{},
+	}
 	o.gatewayFlags.VisitAll(func(flag *pflag.Flag) {
 		if flag.Changed {
 			options.Gateway[flag.Name] = flag.Value.String()
@@ -75,12 +81,15 @@ func (o *setupOptions) printResult(result *bootstrap.Result, err error) error {
 		return err
 	}
 	return o.output.printReport(result, func(output io.Writer) {
-		next := map[string]string{"node": "gateway", "host": "mount DIRECTORY", "admin": "node list", "viewer": "status"}[result.Role]
+		next := map[string]string{
+			"node": "gateway", "host": "mount DIRECTORY", "admin": "node list", "viewer": "status",
+		}[result.Role]
 		if result.ConfigPath != config.DefaultPath {
 			next += " --config " + result.ConfigPath
 		} else if result.NodeID != 0 {
 			next += " (as a service: systemctl enable --now duplexfs-gateway)"
 		}
-		fmt.Fprintf(output, "This machine is %s %s. Wrote %s and %s.\nNext: duplexfs %s\n", result.Role, result.Name, result.ConfigPath, result.TLSDirectory, next)
+		fmt.Fprintf(output, "This machine is %s %s. Wrote %s and %s.\nNext: duplexfs %s\n", result.Role, result.Name,
+			result.ConfigPath, result.TLSDirectory, next)
 	})
 }

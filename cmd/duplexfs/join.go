@@ -24,7 +24,8 @@ func init() {
 		Short: "Join this machine to a cluster as a gateway, host or administrator",
 		Long: "Join this machine to a cluster in the role of a token from duplexfs token create.\n" +
 			"The token is read from $" + tokenVariable + " or standard input, so that it stays out of process arguments.\n" +
-			"It writes a certificate and the configuration file, and starts nothing. A gateway copies the cluster's bucket and feed settings.",
+			"It writes a certificate and the configuration file, and starts nothing. " +
+			"A gateway copies the cluster's bucket and feed settings.",
 		Example: "  duplexfs join gw1.example.com:7400 --advertise gw2.example.com:7400 --zone b < gateway.token\n" +
 			"  duplexfs join gw1.example.com:7400 < host.token",
 		Args: cobra.ExactArgs(1),
@@ -35,12 +36,14 @@ func init() {
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), operationTimeout)
 			defer cancel()
-			return options.printResult(bootstrap.JoinCluster(ctx, options.buildOptions(), strings.Split(arguments[0], ","), token, name))
+			return options.printResult(bootstrap.JoinCluster(ctx, options.buildOptions(),
+				strings.Split(arguments[0], ","), token, name))
 		},
 	}
 	options.addFlags(command)
 	hostname, _ := os.Hostname()
-	command.Flags().StringVar(&name, "name", hostname, "name in the certificate of a host or administrator, unless the token has one")
+	command.Flags().StringVar(&name, "name", hostname,
+		"name in the certificate of a host or administrator, unless the token has one")
 	rootCommand.AddCommand(command)
 }
 

@@ -59,11 +59,14 @@ func init() {
 	flags := command.Flags()
 	flags.StringSliceVar(&options.gateways, "gateways", nil, "addresses of one or more gateways")
 	flags.StringVar(&options.tlsDirectory, "tls-dir", "", "directory with this host's ca.crt, tls.crt and tls.key")
-	flags.StringVar(&options.client.Subdirectory, "subdirectory", "", "mount only this directory (default: the prefix of the certificate)")
+	flags.StringVar(&options.client.Subdirectory, "subdirectory", "",
+		"mount only this directory (default: the prefix of the certificate)")
 	flags.BoolVar(&options.kernel.ReadOnly, "read-only", false, "refuse every change")
 	flags.BoolVar(&options.kernel.NoExec, "noexec", false, "refuse to run programs from the mount")
-	flags.BoolVar(&options.kernel.AllowOther, "allow-other", os.Geteuid() == 0, "let every user access the mount, subject to permissions")
-	flags.StringVar(&options.consistency, "consistency", "standard", "standard, or strict: opens check the bucket, and opens and saves wait for their export")
+	flags.BoolVar(&options.kernel.AllowOther, "allow-other", os.Geteuid() == 0,
+		"let every user access the mount, subject to permissions")
+	flags.StringVar(&options.consistency, "consistency", "standard",
+		"standard, or strict: opens check the bucket, and opens and saves wait for their export")
 	// Shared opens let databases and overlayfs work. They are off because unlocked readers and writers of the mount
 	// can then mix two writes. See journal/decisions/shared-opens.md.
 	flags.BoolVar(&options.client.SharesOpens, "shared-opens", false,
@@ -72,21 +75,27 @@ func init() {
 	// See journal/decisions/host-inode-numbers.md.
 	flags.BoolVar(&options.fileSystem.Has32BitNumbers, "inode32", false,
 		"report inode numbers and a capacity that fit 32 bits, for programs without large-file support")
-	flags.DurationVar(&options.client.Timeout, "timeout", time.Minute, "how long an operation waits for the gateways before it fails with EIO")
-	config.BytesVar(flags, &options.client.CacheBytes, "cache-size", 32<<20, "memory for read-ahead and file content, besides the kernel's page cache")
-	flags.BoolVar(&options.client.DirectHandover, "direct-handover", true, "pass contended locks straight to other hosts; opens a UDP port at the first wait for a lock")
-	flags.DurationVar(&options.client.SimulatedRoundTrip, "simulated-round-trip", 0, "delay datagrams to other hosts by half of this (for tests)")
+	flags.DurationVar(&options.client.Timeout, "timeout", time.Minute,
+		"how long an operation waits for the gateways before it fails with EIO")
+	config.BytesVar(flags, &options.client.CacheBytes, "cache-size", 32<<20,
+		"memory for read-ahead and file content, besides the kernel's page cache")
+	flags.BoolVar(&options.client.DirectHandover, "direct-handover", true,
+		"pass contended locks straight to other hosts; opens a UDP port at the first wait for a lock")
+	flags.DurationVar(&options.client.SimulatedRoundTrip, "simulated-round-trip", 0,
+		"delay datagrams to other hosts by half of this (for tests)")
 	_ = flags.MarkHidden("simulated-round-trip")
 	flags.StringVar(&options.debugAddress, "debug-listen", "", "address that serves metrics and profiles")
 	flags.BoolVar(&options.fileSystem.LogsRequests, "log-requests", false, "log every FUSE request")
 	flags.BoolVar(&options.faultInjection, "fault-injection", false, "accept partitions on --debug-listen (for tests)")
-	flags.StringVar(&options.logPath, "log-file", "", "once mounted, append the log to this file instead of standard error")
+	flags.StringVar(&options.logPath, "log-file", "",
+		"once mounted, append the log to this file instead of standard error")
 	flags.StringVar(&options.pidPath, "pid-file", "", "once mounted, write the process id to this file")
 	flags.BoolVar(&options.takesOver, "takeover", false,
 		"replace the process of the mount on DIRECTORY, whose programs keep their files and locks")
 	flags.BoolVar(&options.notifiesParent, "notify-parent", false, "report readiness to "+fstab.HelperName)
 	_ = flags.MarkHidden("notify-parent")
-	flags.BoolVar(&options.kernel.EmulatesOldKernel, "emulate-old-kernel", false, "do not use the FUSE capabilities of Linux 6.6 (for tests)")
+	flags.BoolVar(&options.kernel.EmulatesOldKernel, "emulate-old-kernel", false,
+		"do not use the FUSE capabilities of Linux 6.6 (for tests)")
 	_ = flags.MarkHidden("emulate-old-kernel")
 	flags.BoolVar(&options.kernel.EmulatesRingDefect, "emulate-ring-defect", false,
 		"make the kernel repeat the offsets of io_uring (for tests)")
@@ -121,7 +130,8 @@ func runMount(ctx context.Context, directory string, options *mountFlags) error 
 	}
 	// Gateways answer a node's lookups without asking the bucket, which would hide unimported objects.
 	if credentials.Identity().Role == pki.RoleNode {
-		return fmt.Errorf("%s has a gateway's certificate: to mount on this machine, join it as a host with another --config", options.tlsDirectory)
+		return fmt.Errorf("%s has a gateway's certificate: to mount on this machine, join it as a host with another --config",
+			options.tlsDirectory)
 	}
 	redirectLog := func() error { return nil }
 	if options.logPath != "" {

@@ -22,7 +22,8 @@ import (
 func init() {
 	group := newCommandGroup("node", "List, drain and remove gateways; add one with duplexfs join")
 	addSystemCommand(group, operationTimeout, requireAdminRole(listNodes), &cobra.Command{
-		Use: "list", Short: "List the gateways with their health, replicas, leaders and version", Example: "  duplexfs node list",
+		Use: "list", Short: "List the gateways with their health, replicas, leaders and version",
+		Example: "  duplexfs node list",
 	})
 	addSystemCommand(group, noTimeout, waitForShards, &cobra.Command{
 		Use:     "wait",
@@ -32,11 +33,13 @@ func init() {
 	addSystemCommand(group, noTimeout, newNodeAction(shard.Client.DrainNode), &cobra.Command{
 		Use: "drain ID", Short: "Move all data off a gateway", Example: "  duplexfs node drain 4", Args: cobra.ExactArgs(1),
 	})
-	addSystemCommand(group, operationTimeout, newNodeAction(func(client shard.Client, ctx context.Context, id membership.NodeID, _ func(int)) error {
-		return client.SetNodeState(ctx, id, membership.StateActive)
-	}), &cobra.Command{
-		Use: "undrain ID", Short: "Let a draining or drained gateway hold data again", Example: "  duplexfs node undrain 4", Args: cobra.ExactArgs(1),
-	})
+	addSystemCommand(group, operationTimeout,
+		newNodeAction(func(client shard.Client, ctx context.Context, id membership.NodeID, _ func(int)) error {
+			return client.SetNodeState(ctx, id, membership.StateActive)
+		}), &cobra.Command{
+			Use: "undrain ID", Short: "Let a draining or drained gateway hold data again", Example: "  duplexfs node undrain 4",
+			Args: cobra.ExactArgs(1),
+		})
 	remove := &cobra.Command{
 		Use:   "remove ID",
 		Short: "Remove a gateway for good, running or dead",
@@ -45,21 +48,25 @@ func init() {
 		Example: "  duplexfs node remove 4",
 		Args:    cobra.ExactArgs(1),
 	}
-	acceptsLoss := remove.Flags().Bool("accept-data-loss", false, "remove a gateway that is down even if it has the only copy of unexported saves")
-	addSystemCommand(group, noTimeout, newNodeAction(func(client shard.Client, ctx context.Context, id membership.NodeID, report func(int)) error {
-		return client.RemoveNode(ctx, id, *acceptsLoss, report)
-	}), remove)
-	addSystemCommand(group, operationTimeout, newNodeAction(func(client shard.Client, ctx context.Context, id membership.NodeID, _ func(int)) error {
-		return client.VouchForNode(ctx, id)
-	}), &cobra.Command{
-		Use:   "vouch ID",
-		Short: "Let a restarted gateway vote although a peer is gone for good",
-		Long: "A restarted gateway votes only once its peers have proven that its disk is current. If one of them is gone for good,\n" +
-			"this command replaces the proof, until the gateway's next start.\n" +
-			"Never vouch for a disk that was restored from a backup or a snapshot: acknowledged saves would be lost.",
-		Example: "  duplexfs node vouch 2",
-		Args:    cobra.ExactArgs(1),
-	})
+	acceptsLoss := remove.Flags().Bool("accept-data-loss", false,
+		"remove a gateway that is down even if it has the only copy of unexported saves")
+	addSystemCommand(group, noTimeout,
+		newNodeAction(func(client shard.Client, ctx context.Context, id membership.NodeID, report func(int)) error {
+			return client.RemoveNode(ctx, id, *acceptsLoss, report)
+		}), remove)
+	addSystemCommand(group, operationTimeout,
+		newNodeAction(func(client shard.Client, ctx context.Context, id membership.NodeID, _ func(int)) error {
+			return client.VouchForNode(ctx, id)
+		}), &cobra.Command{
+			Use:   "vouch ID",
+			Short: "Let a restarted gateway vote although a peer is gone for good",
+			Long: "A restarted gateway votes only once its peers have proven that its disk is current. " +
+				"If one of them is gone for good,\n" +
+				"this command replaces the proof, until the gateway's next start.\n" +
+				"Never vouch for a disk that was restored from a backup or a snapshot: acknowledged saves would be lost.",
+			Example: "  duplexfs node vouch 2",
+			Args:    cobra.ExactArgs(1),
+		})
 	addSystemCommand(group, operationTimeout, requireAdminRole(finalizeUpgrade), &cobra.Command{
 		Use:   "finalize",
 		Short: "Start the new formats once every gateway is upgraded",
@@ -68,7 +75,8 @@ func init() {
 		Example: "  duplexfs node finalize",
 	})
 	addSystemCommand(group, noTimeout, setReplicaCount, &cobra.Command{
-		Use: "set-replicas COUNT", Short: "Change the number of replicas of every shard", Example: "  duplexfs node set-replicas 7", Args: cobra.ExactArgs(1),
+		Use: "set-replicas COUNT", Short: "Change the number of replicas of every shard",
+		Example: "  duplexfs node set-replicas 7", Args: cobra.ExactArgs(1),
 	})
 }
 
@@ -89,9 +97,11 @@ func printOverview(call systemCall, overview *shard.Overview) error {
 		fmt.Fprintln(output, "ID\tADDRESS\tZONE\tSTATE\tHEALTH\tREPLICAS\tLEADERS\tVERSION")
 		for _, node := range overview.Nodes {
 			fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n",
-				node.ID, node.Address, node.Zone, node.State, node.Health, node.ReplicaCount, node.LeaderCount, node.FormatVersion())
+				node.ID, node.Address, node.Zone, node.State, node.Health, node.ReplicaCount, node.LeaderCount,
+				node.FormatVersion())
 		}
-		fmt.Fprintf(output, "%d of %d shards are healthy. Replicas per shard: %d.\n", overview.ShardCount-overview.UnhealthyCount, overview.ShardCount, overview.ReplicaCount)
+		fmt.Fprintf(output, "%d of %d shards are healthy. Replicas per shard: %d.\n",
+			overview.ShardCount-overview.UnhealthyCount, overview.ShardCount, overview.ReplicaCount)
 		fmt.Fprintf(output, "Cluster version: %s.\n", overview.FormatClusterVersion())
 		for _, problem := range overview.Problems {
 			fmt.Fprintln(output, "Problem:", problem)
@@ -120,13 +130,15 @@ func waitForRegistrations(ctx context.Context, call systemCall) error {
 			return err
 		}
 		index := slices.IndexFunc(inventory.Holders, func(holder enrollment.Holder) bool {
-			return holder.Grant.NodeID != 0 && holder.IsValid(time.Now().Unix()) && call.client.Topology().GetMember(holder.Grant.NodeID) == nil
+			return holder.Grant.NodeID != 0 && holder.IsValid(time.Now().Unix()) &&
+				call.client.Topology().GetMember(holder.Grant.NodeID) == nil
 		})
 		if index < 0 {
 			return nil
 		}
 		if time.Since(start) > registrationTimeout {
-			fmt.Fprintf(os.Stderr, "%s has joined and is not counted: start it, or revoke its certificate.\n", inventory.Holders[index].Grant.Name)
+			fmt.Fprintf(os.Stderr, "%s has joined and is not counted: start it, or revoke its certificate.\n",
+				inventory.Holders[index].Grant.Name)
 			return nil
 		}
 		if err := clock.Sleep(ctx, 200*time.Millisecond); err != nil {
@@ -151,13 +163,17 @@ func waitForShards(ctx context.Context, call systemCall) error {
 	return printOverview(call, overview)
 }
 
-func newNodeAction(action func(shard.Client, context.Context, membership.NodeID, func(int)) error) func(context.Context, systemCall) error {
+func newNodeAction(
+	action func(shard.Client, context.Context, membership.NodeID, func(int)) error,
+) func(context.Context, systemCall) error {
 	return func(ctx context.Context, call systemCall) error {
 		id, err := strconv.ParseUint(call.arguments[0], 10, 64)
 		if err != nil {
 			return fmt.Errorf("node id %q is not a number: see duplexfs node list", call.arguments[0])
 		}
-		if err := trackRemaining(call, func(report func(int)) error { return action(call.client, ctx, id, report) }); err != nil {
+		if err := trackRemaining(call, func(report func(int)) error {
+			return action(call.client, ctx, id, report)
+		}); err != nil {
 			return err
 		}
 		return listNodes(ctx, call)
@@ -169,7 +185,8 @@ func setReplicaCount(ctx context.Context, call systemCall) error {
 	if err != nil {
 		return fmt.Errorf("replica count %q is not a number", call.arguments[0])
 	}
-	if _, err := membership.SetReplicaCount.Call(ctx, call.client, statemachine.SystemShard, &membership.ReplicaCountRequest{ReplicaCount: count}); err != nil {
+	if _, err := membership.SetReplicaCount.Call(ctx, call.client, statemachine.SystemShard,
+		&membership.ReplicaCountRequest{ReplicaCount: count}); err != nil {
 		return err
 	}
 	return waitForShards(ctx, call)

@@ -23,8 +23,11 @@ import (
 
 // addPathCommand is addSystemCommand for a command whose arguments are paths. run receives them
 // relative to the root of the file system.
-func addPathCommand(group *cobra.Command, timeout time.Duration, run func(context.Context, systemCall) error, command *cobra.Command) *cobra.Command {
-	command.Long = cmp.Or(command.Long, command.Short+".") + "\nA path that is not inside a mount of this machine is relative to the root of the file system."
+func addPathCommand(
+	group *cobra.Command, timeout time.Duration, run func(context.Context, systemCall) error, command *cobra.Command,
+) *cobra.Command {
+	command.Long = cmp.Or(command.Long, command.Short+".") +
+		"\nA path that is not inside a mount of this machine is relative to the root of the file system."
 	return addSystemCommand(group, timeout, func(ctx context.Context, call systemCall) (err error) {
 		for index, argument := range call.arguments {
 			if call.arguments[index], err = convertPathArgument(ctx, call.client.Router, argument); err != nil {

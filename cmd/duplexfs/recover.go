@@ -25,12 +25,16 @@ func init() {
 		Use:   "recover",
 		Short: "Rebuild the cluster after a shard has lost a majority of its replicas for good",
 		Long: "Rebuild the cluster from its surviving replicas and the bucket, and report which saves may be missing.\n" +
-			"Start every gateway that still has its disk first. Hosts keep their certificates and mounts, and lose their locks.\n" +
+			"Start every gateway that still has its disk first. Hosts keep their certificates and mounts, " +
+			"and lose their locks.\n" +
 			"If the command is interrupted, run it again.",
-		Example: "  duplexfs recover --lost 2,3 --dry-run\n  duplexfs recover --lost 2,3 --audit-logs gateway1.log,gateway2.log,gateway3.log",
+		Example: "  duplexfs recover --lost 2,3 --dry-run\n  duplexfs recover --lost 2,3 --audit-logs " +
+			"gateway1.log,gateway2.log,gateway3.log",
 	}).Flags()
-	flags.UintSliceVar(&options.lost, "lost", nil, "`ids` of the gateways that are gone for good; they are removed and must never start again")
-	flags.StringSliceVar(&options.auditLogPaths, "audit-logs", nil, "audit log `files` of all gateways, lost or not, to name the changes that may be missing")
+	flags.UintSliceVar(&options.lost, "lost", nil,
+		"`ids` of the gateways that are gone for good; they are removed and must never start again")
+	flags.StringSliceVar(&options.auditLogPaths, "audit-logs", nil,
+		"audit log `files` of all gateways, lost or not, to name the changes that may be missing")
 	flags.StringArrayVar(&options.SkippedKeys, "skip", nil,
 		"treat this `key` as refused by the store, so that its save becomes a conflict copy; may be repeated")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "report the shards and the changes, and change nothing")

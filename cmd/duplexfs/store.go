@@ -28,7 +28,9 @@ func init() {
 			"    --peers 1=store1:7500,2=store2:7500,3=store3:7500 --s3-listen :9000 --bucket claims",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			storeConfig.Root = control.Credentials{AccessKey: os.Getenv(control.AccessKeyVariable), SecretKey: os.Getenv(control.SecretKeyVariable)}
+			storeConfig.Root = control.Credentials{
+				AccessKey: os.Getenv(control.AccessKeyVariable), SecretKey: os.Getenv(control.SecretKeyVariable),
+			}
 			// Fewer shards than a gateway's default give larger batches.
 			nodeConfig.ShardCount = cmp.Or(nodeConfig.ShardCount, max(len(nodeConfig.Peers), 3))
 			governor.AdviseHugeHeap()
@@ -37,9 +39,11 @@ func init() {
 		},
 	}
 	shard.AddFlags(command.Flags(), &nodeConfig)
-	command.Flags().Lookup("shards").Usage = "shard count, fixed when --peers founds the cluster (default: 1 per node, at least 3)"
+	command.Flags().
+		Lookup("shards").Usage = "shard count, fixed when --peers founds the cluster (default: 1 per node, at least 3)"
 	s3sim.AddFlags(command.Flags(), &storeConfig)
-	command.Flags().StringVar(&address, "s3-listen", "127.0.0.1:9000", "`host:port` for S3, SQS and the admin API; nodes on one machine can share it")
+	command.Flags().StringVar(&address, "s3-listen", "127.0.0.1:9000",
+		"`host:port` for S3, SQS and the admin API; nodes on one machine can share it")
 	rootCommand.AddCommand(command)
 }
 

@@ -35,5 +35,7 @@ func syncPath(ctx context.Context, call systemCall) error {
 		Path    string  `json:"path"`
 		Seconds float64 `json:"seconds"`
 	}{path, time.Since(start).Seconds()}
-	return call.printReport(report, func(output io.Writer) { fmt.Fprintf(output, "Both sides agree on %q.\n", report.Path) })
+	return call.printReport(report, func(output io.Writer) {
+		fmt.Fprintf(output, "Both sides agree on %q.\n", report.Path)
+	})
 }

@@ -36,7 +36,9 @@ func newCommandGroup(name, description string) *cobra.Command {
 }
 
 // addSystemCommand completes command with the flags of a tool and a connection to the cluster.
-func addSystemCommand(group *cobra.Command, timeout time.Duration, run func(context.Context, systemCall) error, command *cobra.Command) *cobra.Command {
+func addSystemCommand(
+	group *cobra.Command, timeout time.Duration, run func(context.Context, systemCall) error, command *cobra.Command,
+) *cobra.Command {
 	options := &toolOptions{}
 	options.addFlags(command.Flags())
 	command.Flags().DurationVar(&timeout, "timeout", timeout, "fail after this time; 0 waits without limit")
@@ -71,7 +73,8 @@ func addSystemCommand(group *cobra.Command, timeout time.Duration, run func(cont
 func requireAdminRole(run func(context.Context, systemCall) error) func(context.Context, systemCall) error {
 	return func(ctx context.Context, call systemCall) error {
 		if call.client.Credentials().Identity().Role == pki.RoleHost {
-			return fmt.Errorf("permission denied: this command needs an admin or gateway certificate, but the one in %s has role host", call.tlsDirectory)
+			return fmt.Errorf("permission denied: this command needs an admin or gateway certificate, "+
+				"but the one in %s has role host", call.tlsDirectory)
 		}
 		return run(ctx, call)
 	}

@@ -31,7 +31,9 @@ func init() {
 		if err != nil {
 			return err
 		}
-		return call.printReport(map[string]string{"token": reply.Token}, func(output io.Writer) { fmt.Fprintln(output, reply.Token) })
+		return call.printReport(map[string]string{"token": reply.Token}, func(output io.Writer) {
+			fmt.Fprintln(output, reply.Token)
+		})
 	}, &cobra.Command{
 		Use:   "create",
 		Short: "Print a new join token",
@@ -47,7 +49,10 @@ func init() {
 			return err
 		}
 		return call.printReport(struct{}{}, func(output io.Writer) { fmt.Fprintln(output, "All join tokens are revoked.") })
-	}, &cobra.Command{Use: "revoke", Short: "Invalidate every join token; issued certificates stay valid", Example: "  duplexfs token revoke"})
+	}, &cobra.Command{
+		Use: "revoke", Short: "Invalidate every join token; issued certificates stay valid",
+		Example: "  duplexfs token revoke",
+	})
 }
 
 // grantOptions holds the flags that describe a certificate.

@@ -28,7 +28,8 @@ type toolOptions struct {
 }
 
 func (o *toolOptions) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&o.clusterFile, "cluster", "", "the cluster.json `file` of duplexfs dev, instead of --gateways and --tls-dir")
+	flags.StringVar(&o.clusterFile, "cluster", "",
+		"the cluster.json `file` of duplexfs dev, instead of --gateways and --tls-dir")
 	flags.StringSliceVar(&o.gateways, "gateways", nil, "one or more gateways, as `host:port,...`")
 	flags.StringVar(&o.tlsDirectory, "tls-dir", "", "`directory` with an admin or gateway certificate")
 	flags.BoolVar(&o.printsJSON, "json", false, "print JSON")

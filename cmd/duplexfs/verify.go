@@ -56,24 +56,34 @@ Faults:
 	flags.IntVar(&options.runCount, "runs", 1, "number of runs, with consecutive seeds")
 	flags.IntVar(&options.parallelism, "parallel", 1, "number of runs at a time")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "time under load and faults in each run")
-	flags.DurationVar(&options.ThinkTime, "think-time", 40*time.Millisecond, "mean delay of each client between its actions")
-	flags.DurationVar(&options.ConvergenceTimeout, "convergence-timeout", check.ConvergenceLimit, "time that both sides have to converge after the load")
-	flags.StringSliceVar(&options.Workloads, "workloads", workload.ListDefaultNames(), "workloads to run; large-tree and race-variants run only if named")
+	flags.DurationVar(&options.ThinkTime, "think-time", 40*time.Millisecond,
+		"mean delay of each client between its actions")
+	flags.DurationVar(&options.ConvergenceTimeout, "convergence-timeout", check.ConvergenceLimit,
+		"time that both sides have to converge after the load")
+	flags.StringSliceVar(&options.Workloads, "workloads", workload.ListDefaultNames(),
+		"workloads to run; large-tree and race-variants run only if named")
 	flags.BoolVar(&options.addsNFSHosts, "nfs", false, "add the workload nfs: three NFS hosts for each mount")
-	flags.DurationVar(&options.IdleTime, "idle-time", 0, "time after the load for which some handles stay open and unused (default: 0s or 5m, by seed)")
+	flags.DurationVar(&options.IdleTime, "idle-time", 0,
+		"time after the load for which some handles stay open and unused (default: 0s or 5m, by seed)")
 	flags.BoolVar(&options.RequireNoErrors, "require-no-errors", false, "treat each failed file operation as a violation")
-	flags.BoolVar(&options.IsStrict, "strict", false, "use mounts with --consistency=strict, and check P4 across both sides")
-	flags.StringVar(&options.OutputDirectory, "dir", os.TempDir(), "directory for clusters, and for the history and logs of failed runs")
+	flags.BoolVar(&options.IsStrict, "strict", false,
+		"use mounts with --consistency=strict, and check P4 across both sides")
+	flags.StringVar(&options.OutputDirectory, "dir", os.TempDir(),
+		"directory for clusters, and for the history and logs of failed runs")
 	flags.BoolVar(&options.isJSON, "json", false, "print one JSON line per run, and the totals on the last line")
-	flags.StringVar(&options.clusterPath, "cluster", "", "cluster.json of an existing cluster whose mounts are on this machine")
+	flags.StringVar(&options.clusterPath, "cluster", "",
+		"cluster.json of an existing cluster whose mounts are on this machine")
 	flags.StringSliceVar(&options.faultPatterns, "faults", []string{"*", "host-takeover", "host-takeover-kill"},
 		"names or glob patterns of the faults to inject, or none")
-	flags.DurationVar(&options.FaultInterval, "fault-interval", 10*time.Second, "mean time between two faults of one domain")
+	flags.DurationVar(&options.FaultInterval, "fault-interval", 10*time.Second,
+		"mean time between two faults of one domain")
 	flags.IntVar(&options.Cluster.Gateways, "gateways", 0, "number of gateways (default: 3, 5, 7 or 9, by seed)")
-	flags.StringVar(&options.Cluster.Binary, "binary", "", "duplexfs executable of the cluster, to check another version (default: this one)")
+	flags.StringVar(&options.Cluster.Binary, "binary", "",
+		"duplexfs executable of the cluster, to check another version (default: this one)")
 	flags.StringVar(&options.UpgradeBinary, "upgrade-binary", "",
 		"duplexfs executable to which the cluster is upgraded under load, with a rollback on the way")
-	flags.DurationVar(&options.Cluster.RoundTrip, "round-trip", 0, "delay of each round trip between a mount and a gateway, and between gateways")
+	flags.DurationVar(&options.Cluster.RoundTrip, "round-trip", 0,
+		"delay of each round trip between a mount and a gateway, and between gateways")
 	flags.IntVar(&options.Cluster.Stores, "stores", 3, "number of store nodes")
 	flags.IntVar(&options.Cluster.Hosts, "hosts", 3, "number of mounts")
 	flags.StringArrayVar(&options.Cluster.GatewayArgs, "gateway-arg", nil, "extra argument for each gateway (repeatable)")
@@ -85,19 +95,21 @@ Faults:
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	command.AddCommand(&cobra.Command{
-		Use:     "build OUTPUT",
-		Short:   "Build, in a source checkout, the test executable that clock jumps and negative controls need",
-		Example: "  go run ./cmd/duplexfs verify build duplexfs-test\n  DUPLEXFS_FAILPOINT=fencing ./duplexfs-test verify --faults host-pause-lock-holder",
-		Args:    cobra.ExactArgs(1),
+		Use:   "build OUTPUT",
+		Short: "Build, in a source checkout, the test executable that clock jumps and negative controls need",
+		Example: "  go run ./cmd/duplexfs verify build duplexfs-test\n  DUPLEXFS_FAILPOINT=fencing ./duplexfs-test verify " +
+			"--faults host-pause-lock-holder",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return testbuild.BuildPackage(command.Context(), "duplexfs.dev/duplexfs/cmd/duplexfs", args[0])
 		},
 	})
 	command.AddCommand(&cobra.Command{
-		Use:     "build-next OUTPUT",
-		Short:   "Build, in a source checkout, an executable with the next cluster version and changed records",
-		Example: "  go run ./cmd/duplexfs verify build-next duplexfs-next\n  duplexfs verify --upgrade-binary ./duplexfs-next",
-		Args:    cobra.ExactArgs(1),
+		Use:   "build-next OUTPUT",
+		Short: "Build, in a source checkout, an executable with the next cluster version and changed records",
+		Example: "  go run ./cmd/duplexfs verify build-next duplexfs-next\n  duplexfs verify --upgrade-binary " +
+			"./duplexfs-next",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return testbuild.BuildNextVersion(command.Context(), args[0])
 		},
@@ -106,8 +118,10 @@ Faults:
 }
 
 func runVerify(ctx context.Context, options *verifyOptions) (err error) {
-	if options.runCount < 1 || options.parallelism < 1 || options.Duration <= 0 || options.FaultInterval <= 0 || options.ThinkTime < 0 {
-		return fmt.Errorf("--runs %d, --parallel %d, --duration %s and --fault-interval %s must be positive, and --think-time %s must not be negative",
+	if options.runCount < 1 || options.parallelism < 1 || options.Duration <= 0 || options.FaultInterval <= 0 ||
+		options.ThinkTime < 0 {
+		return fmt.Errorf("--runs %d, --parallel %d, --duration %s and --fault-interval %s must be positive, "+
+			"and --think-time %s must not be negative",
 			options.runCount, options.parallelism, options.Duration, options.FaultInterval, options.ThinkTime)
 	}
 	if options.addsNFSHosts && !slices.Contains(options.Workloads, workload.NFSName) {

@@ -49,12 +49,15 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 	nfs.AddFlags(flags, &c.NFS)
 	// The audit log makes every change traceable. It is off by default because it grows with each one;
 	// turn it on once its disk and rotation are sized. See journal/decisions/operator-tools.md.
-	flags.StringVar(&c.AuditLog, "audit-log", "", "`file` that receives a JSON line for each save, rename, delete, conflict, fenced write and broken lock")
+	flags.StringVar(&c.AuditLog, "audit-log", "",
+		"`file` that receives a JSON line for each save, rename, delete, conflict, fenced write and broken lock")
 	config.BytesVar(flags, &c.ContentCacheBytes, "content-cache-size", 256<<20, "memory for cached object content")
-	config.BytesVar(flags, &c.DiskCacheBytes, "disk-cache-size", 8<<30, "space on the disk of --data-dir for cached object content; it shrinks when free space is low, and 0 disables it")
+	config.BytesVar(flags, &c.DiskCacheBytes, "disk-cache-size", 8<<30,
+		"space on the disk of --data-dir for cached object content; it shrinks when free space is low, and 0 disables it")
 	config.BytesVar(flags, &c.Node.StateLimit, "state-limit", defaultStateLimit,
 		"size of one copy of the cluster's state, above which unused rows are evicted to the bucket; 0 disables that")
-	flags.DurationVar(&c.LeaseDuration, "lease", 10*time.Second, "time without renewal after which a host is fenced and loses its locks")
+	flags.DurationVar(&c.LeaseDuration, "lease", 10*time.Second,
+		"time without renewal after which a host is fenced and loses its locks")
 }
 
 func (c *Config) validate() error {

@@ -48,7 +48,8 @@ func Run(ctx context.Context, config *Config) error {
 	if err != nil {
 		return err
 	}
-	config.Bucket.RequireProbe, config.Bucket.CapabilitiesPath = true, filepath.Join(config.Node.DataDirectory, "capabilities.json")
+	config.Bucket.RequireProbe, config.Bucket.CapabilitiesPath = true, filepath.Join(config.Node.DataDirectory,
+		"capabilities.json")
 	client, err := bucket.Open(ctx, config.Bucket)
 	if err != nil {
 		return err
@@ -83,12 +84,15 @@ func runServices(
 	directories := resolver.New(node)
 	syncer := reconcile.New(config.Sync, reconcile.Dependencies{
 		Gate: gate,
-		Node: node, Bucket: client, Content: contents, Resolver: directories, OrderWrites: mountserver.ClockReader{Node: node}.OrderWrites,
+		Node: node, Bucket: client, Content: contents, Resolver: directories,
+		OrderWrites: mountserver.ClockReader{Node: node}.OrderWrites,
 	})
 	meter := &load.Meter{}
 	mountserver.Register(mountserver.Config{
 		Node: node, Syncer: syncer, Resolver: directories, Chunks: chunks, Content: contents, Load: meter, AuditLog: auditLog,
-		Root:          namespace.RootSettings{Attributes: config.Sync.Defaults.Directory, KeyLimit: keymap.MaxKeyBytes - len(client.GetPrefix())},
+		Root: namespace.RootSettings{
+			Attributes: config.Sync.Defaults.Directory, KeyLimit: keymap.MaxKeyBytes - len(client.GetPrefix()),
+		},
 		LeaseDuration: config.LeaseDuration, PinInterval: chunk.PinInterval, HasLateExports: syncer.HasLateExports,
 		Bucket:         client,
 		Gate:           gate,

@@ -26,17 +26,21 @@ var (
 )
 
 func (s *Server) registerAdminHandlers() {
-	rpc.Handle(s.node.Mux(), announceMethod, pki.RoleNode, func(ctx context.Context, _ *rpc.Conn, request *revisionRequest) (*wire.Empty, error) {
-		return nil, s.s3.Catalog.WaitForRevision(ctx, request.Revision)
-	})
-	rpc.Handle(s.node.Mux(), statisticsMethod, pki.RoleNode, func(context.Context, *rpc.Conn, *wire.Empty) (*nodeStatistics, error) {
-		statistics := s.s3.Injector.GetStatistics()
-		return &nodeStatistics{statistics.Requests, statistics.HeldRequests}, nil
-	})
+	rpc.Handle(s.node.Mux(), announceMethod, pki.RoleNode,
+		func(ctx context.Context, _ *rpc.Conn, request *revisionRequest) (*wire.Empty, error) {
+			return nil, s.s3.Catalog.WaitForRevision(ctx, request.Revision)
+		})
+	rpc.Handle(s.node.Mux(), statisticsMethod, pki.RoleNode,
+		func(context.Context, *rpc.Conn, *wire.Empty) (*nodeStatistics, error) {
+			statistics := s.s3.Injector.GetStatistics()
+			return &nodeStatistics{statistics.Requests, statistics.HeldRequests}, nil
+		})
 }
 
 // callAllNodes returns the responses of the nodes that answer within broadcastTimeout.
-func callAllNodes[Request, Response any](ctx context.Context, router *membership.Router, method rpc.Method[Request, Response], request *Request) (responses []*Response) {
+func callAllNodes[Request, Response any](
+	ctx context.Context, router *membership.Router, method rpc.Method[Request, Response], request *Request,
+) (responses []*Response) {
 	ctx, cancel := context.WithTimeout(ctx, broadcastTimeout)
 	defer cancel()
 	var mutex sync.Mutex

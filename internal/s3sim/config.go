@@ -26,9 +26,12 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 	flags.StringVar(&c.Region, "region", "us-east-1", "region for which requests are signed")
 	flags.StringVar(&c.Bucket, "bucket", "", "`name` of the versioned bucket to create (required)")
 	flags.StringVar(&c.Queue, "queue", "events", "`name` of the queue that receives the bucket's events")
-	flags.StringVar(&c.Profile, "profile", "local", "faults to inject by default: local (none) or s3 (typical latency and feed)")
-	flags.StringVar((*string)(&c.LostEventLog), "lost-event-log", "", "`file` to which the key of each event that a fault drops is appended")
-	flags.IntVar(&c.BaseLayer.Count, "seed-objects", 0, "number of generated objects with which the bucket starts; they need no disk")
+	flags.StringVar(&c.Profile, "profile", "local",
+		"faults to inject by default: local (none) or s3 (typical latency and feed)")
+	flags.StringVar((*string)(&c.LostEventLog), "lost-event-log", "",
+		"`file` to which the key of each event that a fault drops is appended")
+	flags.IntVar(&c.BaseLayer.Count, "seed-objects", 0,
+		"number of generated objects with which the bucket starts; they need no disk")
 	flags.Uint64Var(&c.BaseLayer.Seed, "seed", 0, "seed of the sizes and bytes of the generated objects")
 	flags.IntVar(&c.BaseLayer.SizeDivisor, "size-divisor", 64, "divisor of the generated objects' mean size of 700 KB")
 }
@@ -41,10 +44,13 @@ func (c *Config) Validate() error {
 		failures = append(failures, fmt.Errorf("--bucket: %w", err))
 	}
 	if !sqsapi.IsValidName(c.Queue) || !sqsapi.IsValidName(c.Region) {
-		failures = append(failures, fmt.Errorf("--queue %q and --region %q must each have 1 to 80 letters, digits, hyphens or underscores", c.Queue, c.Region))
+		failures = append(failures,
+			fmt.Errorf("--queue %q and --region %q must each have 1 to 80 letters, digits, hyphens or underscores",
+				c.Queue, c.Region))
 	}
 	if c.Root.AccessKey == "" || c.Root.SecretKey == "" {
-		failures = append(failures, fmt.Errorf("the environment variables %s and %s are required", control.AccessKeyVariable, control.SecretKeyVariable))
+		failures = append(failures,
+			fmt.Errorf("the environment variables %s and %s are required", control.AccessKeyVariable, control.SecretKeyVariable))
 	}
 	return errors.Join(failures...)
 }

@@ -38,7 +38,9 @@ func consumeEvents(t *testing.T, clients s3simtest.Clients) map[string]bool {
 		if err == nil && statistics.QueuedEvents == 0 {
 			return events
 		}
-		received, err := clients.SQS.ReceiveMessage(ctx, &sqs.ReceiveMessageInput{QueueUrl: &clients.QueueURL, MaxNumberOfMessages: 10, VisibilityTimeout: 2})
+		received, err := clients.SQS.ReceiveMessage(ctx, &sqs.ReceiveMessageInput{
+			QueueUrl: &clients.QueueURL, MaxNumberOfMessages: 10, VisibilityTimeout: 2,
+		})
 		require.NoError(t, err)
 		deletion := &sqs.DeleteMessageBatchInput{QueueUrl: &clients.QueueURL}
 		for _, message := range received.Messages {
@@ -56,7 +58,9 @@ func consumeEvents(t *testing.T, clients s3simtest.Clients) map[string]bool {
 				notification.Event = record.EventName + " " + record.S3.Object.Key + " " + record.S3.Object.VersionID
 			}
 			events[notification.Event] = true
-			deletion.Entries = append(deletion.Entries, types.DeleteMessageBatchRequestEntry{Id: message.MessageId, ReceiptHandle: message.ReceiptHandle})
+			deletion.Entries = append(deletion.Entries, types.DeleteMessageBatchRequestEntry{
+				Id: message.MessageId, ReceiptHandle: message.ReceiptHandle,
+			})
 		}
 		if len(deletion.Entries) > 0 {
 			// A deletion fails while its shard has no leader, and these clients do not retry.
@@ -83,7 +87,9 @@ func TestFeedAnnouncesEachChangeUnlessLost(t *testing.T) {
 		"ObjectCreated:Put a/b+c%2B%22 " + *created.VersionId:       true,
 		"ObjectRemoved:DeleteMarkerCreated d " + *deleted.VersionId: true,
 	}, consumeEvents(t, store.Clients))
-	_, err = store.SQS.ReceiveMessage(t.Context(), &sqs.ReceiveMessageInput{QueueUrl: &store.QueueURL, MaxNumberOfMessages: 11})
+	_, err = store.SQS.ReceiveMessage(t.Context(), &sqs.ReceiveMessageInput{
+		QueueUrl: &store.QueueURL, MaxNumberOfMessages: 11,
+	})
 	requireCode(t, "InvalidParameterValue", err)
 	_, err = store.SQS.GetQueueUrl(t.Context(), &sqs.GetQueueUrlInput{QueueName: new("absent")})
 	requireCode(t, "QueueDoesNotExist", err)
@@ -95,11 +101,14 @@ func TestRulesAffectOnlyMatchingRequests(t *testing.T) {
 	keys := store.Root.Derive("gateway-1")
 	gateway := store.NewClients(1, keys)
 	require.ErrorContains(t, gateway.Admin.ResetFaults(t.Context()), "root credentials")
-	require.ErrorContains(t, store.Admin.SetFaults(t.Context(), control.Faults{Rules: []control.Rule{{Action: "other"}}}), "rules[0].action")
+	require.ErrorContains(t, store.Admin.SetFaults(t.Context(), control.Faults{Rules: []control.Rule{{Action: "other"}}}),
+		"rules[0].action")
 
 	actions := []control.Action{control.Fail, control.Throttle, control.Deny, control.Disconnect, control.LoseReply}
 	for _, action := range actions {
-		require.NoError(t, store.Admin.SetFaults(t.Context(), control.Faults{Rules: []control.Rule{{Action: action, AccessKeys: []string{keys.AccessKey}, KeyPrefix: "faulty/"}}}))
+		require.NoError(t, store.Admin.SetFaults(t.Context(), control.Faults{
+			Rules: []control.Rule{{Action: action, AccessKeys: []string{keys.AccessKey}, KeyPrefix: "faulty/"}},
+		}))
 		key := "faulty/" + string(action)
 		_, err := gateway.S3.PutObject(t.Context(), newPut(key, "body"))
 		require.Error(t, err, action)
@@ -115,7 +124,9 @@ func TestRulesAffectOnlyMatchingRequests(t *testing.T) {
 func TestHeldWriteLandsAfterItsClientDisconnects(t *testing.T) {
 	t.Parallel()
 	store := s3simtest.Start(t, s3simtest.Options{})
-	require.NoError(t, store.Admin.SetFaults(t.Context(), control.Faults{Rules: []control.Rule{{Action: control.Hold, Operations: []string{"PutObject"}}}}))
+	require.NoError(t, store.Admin.SetFaults(t.Context(), control.Faults{
+		Rules: []control.Rule{{Action: control.Hold, Operations: []string{"PutObject"}}},
+	}))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	result := make(chan error, 1)

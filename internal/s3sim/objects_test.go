@@ -64,7 +64,8 @@ func TestVersionsAndConditions(t *testing.T) {
 	requireCode(t, "PreconditionFailed", putIf(nil, new("*")))
 	require.NoError(t, putIf(first.ETag, nil))
 	requireCode(t, "PreconditionFailed", putIf(first.ETag, nil))
-	require.Equal(t, "irs", readObject(t, client, s3.GetObjectInput{Key: &key, VersionId: first.VersionId, Range: new("bytes=1-3")}))
+	require.Equal(t, "irs",
+		readObject(t, client, s3.GetObjectInput{Key: &key, VersionId: first.VersionId, Range: new("bytes=1-3")}))
 
 	_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: bucket, Key: &key, IfMatch: first.ETag})
 	requireCode(t, "PreconditionFailed", err)
@@ -82,7 +83,8 @@ func TestVersionsAndConditions(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "second", readObject(t, client, s3.GetObjectInput{Key: &key}))
 	var isLatest []bool
-	for pages := s3.NewListObjectVersionsPaginator(client, &s3.ListObjectVersionsInput{Bucket: bucket, MaxKeys: new(int32(1))}); pages.HasMorePages(); {
+	for pages := s3.NewListObjectVersionsPaginator(client,
+		&s3.ListObjectVersionsInput{Bucket: bucket, MaxKeys: new(int32(1))}); pages.HasMorePages(); {
 		page, err := pages.NextPage(t.Context())
 		require.NoError(t, err)
 		isLatest = append(isLatest, *page.Versions[0].IsLatest)
@@ -101,7 +103,9 @@ func TestInvalidWritesAreRefused(t *testing.T) {
 		{"BadDigest", func(input *s3.PutObjectInput) { input.ChecksumCRC32C = new("AAAAAA==") }},
 		{"KeyTooLongError", func(input *s3.PutObjectInput) { input.Key = new(strings.Repeat("k", 1025)) }},
 		{"InvalidURI", func(input *s3.PutObjectInput) { input.Key = new("\xff") }},
-		{"MetadataTooLarge", func(input *s3.PutObjectInput) { input.Metadata = map[string]string{"a": strings.Repeat("v", 2048)} }},
+		{"MetadataTooLarge", func(input *s3.PutObjectInput) {
+			input.Metadata = map[string]string{"a": strings.Repeat("v", 2048)}
+		}},
 		{"InvalidTag", func(input *s3.PutObjectInput) { input.Tagging = new("a=1&a=2") }},
 		{"InvalidStorageClass", func(input *s3.PutObjectInput) { input.StorageClass = "TAPE" }},
 		{"NotImplemented", func(input *s3.PutObjectInput) { input.ACL = types.ObjectCannedACLPublicRead }},
@@ -112,7 +116,9 @@ func TestInvalidWritesAreRefused(t *testing.T) {
 		_, err := store.S3.PutObject(t.Context(), input)
 		requireCode(t, testCase.code, err)
 	}
-	_, err := store.NewClients(1, control.Credentials{AccessKey: store.Root.AccessKey, SecretKey: "wrong"}).S3.PutObject(t.Context(), newPut("key", "body"))
+	_, err := store.NewClients(1, control.Credentials{
+		AccessKey: store.Root.AccessKey, SecretKey: "wrong",
+	}).S3.PutObject(t.Context(), newPut("key", "body"))
 	requireCode(t, "SignatureDoesNotMatch", err)
 	_, err = store.S3.PutObjectAcl(t.Context(), &s3.PutObjectAclInput{Bucket: bucket, Key: new("key")})
 	requireCode(t, "NotImplemented", err)
@@ -128,17 +134,24 @@ func TestCopyKeepsMetadataAndTagsButNotStorageClass(t *testing.T) {
 	for _, size := range []int{100, 9 << 20} {
 		body := string(simdata.NewDocument(simdata.Header{}, size))
 		input := newPut("a b+c", body)
-		input.Metadata, input.ContentType, input.Tagging, input.StorageClass = map[string]string{"claim": "7"}, new("text/x"), new("a=1"), types.StorageClassStandardIa
+		input.Metadata, input.ContentType, input.Tagging, input.StorageClass = map[string]string{"claim": "7"}, new("text/x"),
+			new("a=1"), types.StorageClassStandardIa
 		source, err := client.PutObject(t.Context(), input)
 		require.NoError(t, err)
-		_, err = client.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: bucket, Key: new("copy"), CopySource: new(*bucket + "/" + objects.EncodeKey(*input.Key))})
+		_, err = client.CopyObject(t.Context(), &s3.CopyObjectInput{
+			Bucket: bucket, Key: new("copy"), CopySource: new(*bucket + "/" + objects.EncodeKey(*input.Key)),
+		})
 		require.NoError(t, err)
-		_, err = client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: bucket, Key: input.Key, VersionId: source.VersionId})
+		_, err = client.DeleteObject(t.Context(), &s3.DeleteObjectInput{
+			Bucket: bucket, Key: input.Key, VersionId: source.VersionId,
+		})
 		require.NoError(t, err)
 
 		head, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: bucket, Key: new("copy")})
 		require.NoError(t, err)
-		require.Equal(t, []any{source.ETag, input.Metadata, input.ContentType, int32(1)}, []any{head.ETag, head.Metadata, head.ContentType, *head.TagCount})
+		require.Equal(t, []any{source.ETag, input.Metadata, input.ContentType, int32(1)}, []any{
+			head.ETag, head.Metadata, head.ContentType, *head.TagCount,
+		})
 		require.Empty(t, head.StorageClass)
 		require.True(t, body == readObject(t, client, s3.GetObjectInput{Key: new("copy")}))
 	}
@@ -153,18 +166,22 @@ func TestMultipartUploadIsRankedByInitiation(t *testing.T) {
 	later := putObject(t, client, *key, source)
 
 	first, err := client.UploadPartCopy(t.Context(), &s3.UploadPartCopyInput{
-		Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: new(int32(1)), CopySource: new(*bucket + "/key"), CopySourceRange: new("bytes=10-6000009"),
+		Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: new(int32(1)), CopySource: new(*bucket + "/key"),
+		CopySourceRange: new("bytes=10-6000009"),
 	})
 	require.NoError(t, err)
 	parts := []types.CompletedPart{{PartNumber: new(int32(1)), ETag: first.CopyPartResult.ETag}}
 	for _, number := range []int32{2, 3} {
-		part, err := client.UploadPart(t.Context(), &s3.UploadPartInput{Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: &number, Body: strings.NewReader("tail")})
+		part, err := client.UploadPart(t.Context(), &s3.UploadPartInput{
+			Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: &number, Body: strings.NewReader("tail"),
+		})
 		require.NoError(t, err)
 		parts = append(parts, types.CompletedPart{PartNumber: &number, ETag: part.ETag})
 	}
 	complete := func(parts []types.CompletedPart, ifMatch *string) (*s3.CompleteMultipartUploadOutput, error) {
 		return client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
-			Bucket: bucket, Key: key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts}, IfMatch: ifMatch,
+			Bucket: bucket, Key: key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+			IfMatch: ifMatch,
 		})
 	}
 	_, err = complete(parts, nil)
@@ -175,23 +192,30 @@ func TestMultipartUploadIsRankedByInitiation(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `-2"$`, *completed.ETag)
 	require.True(t, source == readObject(t, client, s3.GetObjectInput{Key: key}))
-	require.True(t, source[10:6000010]+"tail" == readObject(t, client, s3.GetObjectInput{Key: key, VersionId: completed.VersionId}))
+	require.True(t,
+		source[10:6000010]+"tail" == readObject(t, client, s3.GetObjectInput{Key: key, VersionId: completed.VersionId}))
 }
 
 func TestBaseLayerOfTwoBillionObjects(t *testing.T) {
 	t.Parallel()
 	layer := simdata.Layer{Count: 2_000_000_000, Seed: 9, SizeDivisor: 64}
 	client := s3simtest.Start(t, s3simtest.Options{BaseLayer: layer}).S3
-	regions, err := client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: bucket, Prefix: new("claims/"), Delimiter: new("/")})
+	regions, err := client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{
+		Bucket: bucket, Prefix: new("claims/"), Delimiter: new("/"),
+	})
 	require.NoError(t, err)
 	require.Len(t, regions.CommonPrefixes, 16)
 
 	last := layer.Count - 1
-	_, err = client.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: bucket, Key: new("moved"), CopySource: new(*bucket + "/" + layer.GetKey(last) + "?versionId=null")})
+	_, err = client.CopyObject(t.Context(), &s3.CopyObjectInput{
+		Bucket: bucket, Key: new("moved"), CopySource: new(*bucket + "/" + layer.GetKey(last) + "?versionId=null"),
+	})
 	require.NoError(t, err)
 	_, err = client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: bucket, Key: new(layer.GetKey(last))})
 	require.NoError(t, err)
-	tail, err := client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: bucket, StartAfter: new(layer.GetKey(last - 2))})
+	tail, err := client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{
+		Bucket: bucket, StartAfter: new(layer.GetKey(last - 2)),
+	})
 	require.NoError(t, err)
 	require.Len(t, tail.Contents, 2)
 	for offset, key := range []string{layer.GetKey(last - 1), "moved"} {

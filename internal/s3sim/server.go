@@ -115,7 +115,9 @@ func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, run := range []func(context.Context){s.chunks.Run, s.s3.Backend.Run, s.s3.Catalog.Run, s.sqs.Feed.Run, s.createBucket} {
+	for _, run := range []func(context.Context){
+		s.chunks.Run, s.s3.Backend.Run, s.s3.Catalog.Run, s.sqs.Feed.Run, s.createBucket,
+	} {
 		tasks.Go(func() { run(ctx) })
 	}
 
@@ -137,11 +139,14 @@ func (s *Server) createBucket(ctx context.Context) {
 		err := s.s3.Catalog.Update(ctx, func(settings *backend.Settings) error {
 			existing := settings.Buckets[s.config.Bucket]
 			if existing == nil {
-				settings.AddBucket(s.config.Bucket, backend.Bucket{Versioning: objects.VersioningEnabled, HasFeed: true, Base: s.config.BaseLayer})
+				settings.AddBucket(s.config.Bucket, backend.Bucket{
+					Versioning: objects.VersioningEnabled, HasFeed: true, Base: s.config.BaseLayer,
+				})
 				return nil
 			}
 			if s.config.BaseLayer.Count > 0 && existing.Base != s.config.BaseLayer {
-				slog.Warn("the bucket keeps the generated objects with which it was created", "existing", existing.Base, "requested", s.config.BaseLayer)
+				slog.Warn("the bucket keeps the generated objects with which it was created", "existing", existing.Base,
+					"requested", s.config.BaseLayer)
 			}
 			return errBucketExists
 		})

@@ -25,7 +25,8 @@ func writeSavedFile(t *testing.T, path string) {
 	require.NoError(t, os.WriteFile(path, getContent(0), 0o644))
 }
 
-// crashSoleChunkHolder returns a site whose gateway 1 is down, has no replica, and has the only copy of what writeFile wrote to "saved".
+// crashSoleChunkHolder returns a site whose gateway 1 is down, has no replica, and has the only copy of what writeFile
+// wrote to "saved".
 func crashSoleChunkHolder(t *testing.T, writeFile func(t *testing.T, path string)) (s *site, founder *machine) {
 	s, founderGateway := newSite(t)
 	founder = s.operator
@@ -137,7 +138,8 @@ func TestWaitIncludesAGatewayThatHasJoinedAndIsStillStarting(t *testing.T) {
 	s, _ := newSite(t)
 	s.waitUntilHealthy()
 	second := s.newMachine()
-	second.mustRun(s.operator.mustRun("", "token", "create", "--role", "node"), "join", s.operator.address, "--dir", second.directory, "--advertise", second.address)
+	second.mustRun(s.operator.mustRun("", "token", "create", "--role", "node"), "join", s.operator.address, "--dir",
+		second.directory, "--advertise", second.address)
 	_, err := s.operator.runCommand("", "node", "wait", "--timeout", "3s")
 	require.Error(t, err)
 	second.startDaemon("gateway")

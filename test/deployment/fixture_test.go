@@ -82,8 +82,10 @@ func (s *site) eraseOwnershipRecord() {
 func (s *site) startFirstGateway(initArguments ...string) *daemon {
 	s.operator = s.newMachine()
 	info := s.store.Info
-	s.operator.mustRun("", append([]string{"init", "--dir", s.operator.directory, "--advertise", s.operator.address, "--zone", s.getNextZone(), "--shards", "14",
-		"--bucket", info.Bucket, "--region", info.Region, "--s3-endpoint", info.S3Endpoint, "--queue-url", info.QueueURL}, initArguments...)...)
+	s.operator.mustRun("", append([]string{"init", "--dir", s.operator.directory, "--advertise", s.operator.address,
+		"--zone", s.getNextZone(), "--shards", "14",
+		"--bucket", info.Bucket, "--region", info.Region, "--s3-endpoint", info.S3Endpoint, "--queue-url",
+		info.QueueURL}, initArguments...)...)
 	return s.operator.startDaemon("gateway")
 }
 
@@ -211,7 +213,8 @@ func startLoad(t *testing.T, writerMount string) (stopAndCheck func(readerMount 
 	fileCount := 0
 	group.Go(func() error {
 		for ; fileCount == 0 || !isStopped.Load(); fileCount++ {
-			if err := os.WriteFile(filepath.Join(writerMount, fmt.Sprint("file-", fileCount)), getContent(fileCount), 0o644); err != nil {
+			if err := os.WriteFile(filepath.Join(writerMount, fmt.Sprint("file-", fileCount)), getContent(fileCount),
+				0o644); err != nil {
 				return err
 			}
 			time.Sleep(20 * time.Millisecond) // paces the load

@@ -16,7 +16,8 @@ const aloneTimeout = "--timeout=10s"
 
 func (m *machine) copyDirectory(source, target string) {
 	require.NoError(m.t, os.RemoveAll(filepath.Join(m.directory, target)))
-	output, err := exec.Command("cp", "-a", filepath.Join(m.directory, source), filepath.Join(m.directory, target)).CombinedOutput()
+	output, err := exec.Command("cp", "-a", filepath.Join(m.directory, source),
+		filepath.Join(m.directory, target)).CombinedOutput()
 	require.NoError(m.t, err, "%s", output)
 }
 

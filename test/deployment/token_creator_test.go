@@ -19,7 +19,8 @@ func TestTokenIsRevokedWithItsCreator(t *testing.T) {
 
 	administrator := s.newMachine()
 	administrator.mustRun(s.operator.mustRun("", "token", "create", "--role", "admin", "--name", "alice"), "join", address)
-	administratorToken, validToken := administrator.mustRun("", "token", "create", "--role", "admin"), s.operator.mustRun("", "token", "create")
+	administratorToken := administrator.mustRun("", "token", "create", "--role", "admin")
+	validToken := s.operator.mustRun("", "token", "create")
 	s.operator.mustRun("", "certificate", "revoke", "alice")
 
 	for _, token := range []string{gatewayToken, administratorToken} {

@@ -19,7 +19,8 @@ import (
 var (
 	firstSeed   = flag.Uint64("first-seed", 0, "seed of the first program")
 	seedCount   = flag.Uint64("seed-count", 300, "number of programs")
-	runnerCount = flag.Int("runner-count", 4, "number of programs that run at once; each runner stops at its first failure")
+	runnerCount = flag.Int("runner-count", 4,
+		"number of programs that run at once; each runner stops at its first failure")
 )
 
 const (
@@ -111,7 +112,8 @@ func describeMismatch(steps []step, expected, results []string) string {
 	if results[last] == expected[last] {
 		return ""
 	}
-	return formatResults(steps, results) + fmt.Sprintf("expected %q; the local file system returns %q", expected[last], steps[last].local)
+	return formatResults(steps, results) +
+		fmt.Sprintf("expected %q; the local file system returns %q", expected[last], steps[last].local)
 }
 
 func formatResults(steps []step, results []string) string {

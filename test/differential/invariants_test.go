@@ -20,9 +20,11 @@ import (
 //     another open suffices.
 //  2. A read returns whole cells that were written to that file, at that offset.
 //  3. A thread reads what it has written through the same open, at least until the next grant of a lock. If one
-//     has followed the open, another thread's use also ends that. Neither does while only that open has changed the file.
+//     has followed the open, another thread's use also ends that. Neither does while only that open has changed the
+//     file.
 //  4. A written cell ends up in its file or a conflict copy, unless a later call could have replaced it.
-//     If the grant of a lock has followed its open, a truncation can take effect as late as the next write through that.
+//     If the grant of a lock has followed its open, a truncation can take effect as late as the next write through
+//     that.
 //  5. A read is settled if the file has had no writable open since before its own open. Settled reads without a change
 //     between them are equal on all hosts. They have the cells of the last writer, if that was alone and not killed.
 //  6. After a settled read, the reads of that open begin with the same cells until the next grant of a lock. This
@@ -59,7 +61,8 @@ type episode struct {
 }
 
 func (c *writtenCell) isIn(content string) bool {
-	return c.offset < len(content) && content[c.offset] == c.letter || c.writer.isAppender && strings.IndexByte(content, c.letter) >= 0
+	return c.offset < len(content) && content[c.offset] == c.letter ||
+		c.writer.isAppender && strings.IndexByte(content, c.letter) >= 0
 }
 
 // invariantChecker identifies a file by the address of its list of cells.
@@ -82,7 +85,9 @@ var errnoPattern = regexp.MustCompile(`^E(NOENT|EXIST|AGAIN|IO|STALE|INVAL|ACCES
 
 // checkInvariants describes the first violation in results, if any. steps ends by reading every file and conflict copy.
 func checkInvariants(steps []step, localResults, results []string, isMount bool) string {
-	checker := &invariantChecker{files: map[string]*[]*writtenCell{}, descriptors: map[int]*openFile{}, lastReads: map[*[]*writtenCell]string{}}
+	checker := &invariantChecker{
+		files: map[string]*[]*writtenCell{}, descriptors: map[int]*openFile{}, lastReads: map[*[]*writtenCell]string{},
+	}
 	checker.episodes, checker.isMount = map[*[]*writtenCell]*episode{}, isMount
 	for index, result := range results {
 		checker.openDescriptors = steps[index].openDescriptors
@@ -90,7 +95,8 @@ func checkInvariants(steps []step, localResults, results []string, isMount bool)
 		dependsOnContent := slices.Contains(strings.Fields("read load store stat fstat lseek list-copies"), call.Call)
 		if result == "EIO" && checker.mayLoseEdit(call) {
 			checker.recordFailedCall(call)
-		} else if result != local && (!dependsOnContent || errnoPattern.MatchString(result) || errnoPattern.MatchString(local)) {
+		} else if result != local &&
+			(!dependsOnContent || errnoPattern.MatchString(result) || errnoPattern.MatchString(local)) {
 			violation = fmt.Sprintf("the local file system returns %q", local)
 		} else if !errnoPattern.MatchString(result) && result != "ERANGE" {
 			violation = checker.checkCall(call, result)
@@ -190,7 +196,8 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 	const endOfFile = 1 << 30
 	opened := c.descriptors[o.Descriptor]
 	for _, cell := range c.allCells {
-		cell.isRecent = cell.isRecent && (cell.writer != opened || cell.thread == o.Thread || !opened.mayAdvance || !c.mayConflict(opened))
+		cell.isRecent = cell.isRecent &&
+			(cell.writer != opened || cell.thread == o.Thread || !opened.mayAdvance || !c.mayConflict(opened))
 	}
 	switch o.Call {
 	case "open":
@@ -265,7 +272,9 @@ func (c *invariantChecker) checkCall(o operation, result string) (violation stri
 
 // mayConflict reports whether another open has changed the file of opened.
 func (c *invariantChecker) mayConflict(opened *openFile) bool {
-	return slices.ContainsFunc(c.changers, func(other *openFile) bool { return other != opened && other.cells == opened.cells })
+	return slices.ContainsFunc(c.changers, func(other *openFile) bool {
+		return other != opened && other.cells == opened.cells
+	})
 }
 
 func replaceCells(cells []*writtenCell, start, end int) {

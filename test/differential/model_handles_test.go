@@ -100,12 +100,14 @@ type handle struct {
 	// wasEmptied follows O_TRUNC or a truncation to 0. hasUnreadBase means that a lock has advanced such a handle
 	// while it expected an empty file, and that it has neither read nor saved since.
 	wasEmptied, hasUnreadBase bool
-	// streamed is all that such a handle has written, if that was sequential. streamBase is the revision that saved it, or -1.
+	// streamed is all that such a handle has written, if that was sequential. streamBase is the revision that saved it, or
+	// -1.
 	streamed   string
 	streamBase int
 	// mayHaveEndedStream means that a read has returned no byte of another writer, although the handle has advanced.
 	mayHaveEndedStream bool
-	// unreadAppends lists the cells over which a writable handle has advanced because they were appended, until it reads them.
+	// unreadAppends lists the cells over which a writable handle has advanced because they were appended, until it reads
+	// them.
 	unreadAppends      cells
 	mayHaveReadAppends bool
 	hasRead            bool
@@ -214,8 +216,10 @@ func (m *model) advanceHandle(h *handle) {
 	m.requireVisibleAppends(h.file)
 	h.unreadAppends = 0
 	m.rejectIf(h.replacesUnreadAppends)
-	m.rejectIf(h.conflictCopy != nil)                                                     // Only a lock of its own is said to end the saves to the copy.
-	m.rejectIf(h.isRemovedByOtherHost() && (h.isStale() || h.expectsEmpty && h.base > 0)) // Only the host that removed a file has its newest revision.
+	// Only a lock of its own is said to end the saves to the copy.
+	m.rejectIf(h.conflictCopy != nil)
+	// Only the host that removed a file has its newest revision.
+	m.rejectIf(h.isRemovedByOtherHost() && (h.isStale() || h.expectsEmpty && h.base > 0))
 	if h.written == 0 && !h.isResized {
 		// Was that lock the handle's?
 		m.rejectIf(h.mayHaveSettled && h.expectsEmpty && h.wasEmptied && h.file.getNewestContent() != "")
@@ -231,7 +235,8 @@ func (m *model) advanceHandle(h *handle) {
 		m.rejectIf(h.isResized || newer.isResized || newer.written&h.written != 0)
 		m.rejectIf(newer.isRestoring) // It has also changed the bytes that it restores.
 		h.content, h.retainedSize = h.applyWrites(newer.content), len(newer.content)
-		h.isUnordered = h.written != makeCells(h.retainedSize, len(h.content)-h.retainedSize) // The writes are repeated in the order of their offsets.
+		// The writes are repeated in the order of their offsets.
+		h.isUnordered = h.written != makeCells(h.retainedSize, len(h.content)-h.retainedSize)
 		h.base++
 	}
 	h.advanceTime = m.time
@@ -269,7 +274,8 @@ func (m *model) readHandle(h *handle) prediction {
 // beginChange precedes each change at offset, other than an O_APPEND write.
 func (m *model) beginChange(h *handle, offset int) {
 	// A change of bytes that are visible, but unsaved or unexpected, both races with them and begins after them.
-	m.rejectIf(h.isUnknown || h.isLagging || h.findVisibleWriter() != nil || h.expectsEmpty && offset < len(h.getBaseContent()))
+	m.rejectIf(h.isUnknown || h.isLagging || h.findVisibleWriter() != nil ||
+		h.expectsEmpty && offset < len(h.getBaseContent()))
 	m.requireVisibleAppends(h.file)
 	for _, other := range h.file.handles { // A change comes after the appends that its handle sees.
 		m.rejectIf(other.isAppending && (other == h || h.isStale()))
@@ -287,7 +293,8 @@ func (m *model) resizeHandle(h *handle, size int) {
 	h.unreadAppends &^= allCells << size
 	// A truncation by path may come after the unsaved bytes of its own process or an ancestor, or race with them.
 	m.rejectIf(h.openTime == m.time && h.hasSibling(func(other *handle) bool {
-		return other.isDirty() && other.content != "" && m.caller.isOrDescendsFrom(other.opener) && other.getBaseContent() == ""
+		return other.isDirty() && other.content != "" && m.caller.isOrDescendsFrom(other.opener) &&
+			other.getBaseContent() == ""
 	}))
 	h.file.localContent, h.wasEmptied = resizeContent(h.file.localContent, size), h.wasEmptied || size == 0
 	h.streamed = ""
@@ -306,8 +313,10 @@ func (m *model) resizeHandle(h *handle, size int) {
 		return
 	}
 	h.isShortened = h.isShortened || size < len(h.content)
-	h.content, h.retainedSize, h.isResized, h.isUnordered = resizeContent(h.content, size), min(h.retainedSize, size), true, true
-	m.rejectIf(h.written != 0 && h.written&makeCells(0, size) == 0 || h.content == h.getBaseContent()) // Do undone changes count?
+	h.content, h.retainedSize, h.isResized, h.isUnordered = resizeContent(h.content, size), min(h.retainedSize,
+		size), true, true
+	// Do undone changes count?
+	m.rejectIf(h.written != 0 && h.written&makeCells(0, size) == 0 || h.content == h.getBaseContent())
 	h.written &= makeCells(0, size)
 	isCallers := func(held *grant) bool { return held.thread == m.thread }
 	h.mayBeUnlocked = h.mayBeUnlocked || !slices.ContainsFunc(m.grants, isCallers)
@@ -332,10 +341,12 @@ func (m *model) writeHandle(h *handle, offset int, data string) {
 		m.continueStream(h, offset, data)
 		m.checkUnreadAppends(h, makeCells(offset, len(data)))
 		h.isUnordered = h.isUnordered || offset != len(h.content)
-		h.file.localContent, h.content = overwriteContent(h.file.localContent, offset, data), overwriteContent(h.content, offset, data)
+		h.file.localContent, h.content = overwriteContent(h.file.localContent, offset,
+			data), overwriteContent(h.content, offset, data)
 		h.written |= makeCells(offset, len(data))
 		h.mayBeLocked = h.mayBeLocked || m.mayHoldLock(h)
-		h.mayBeUnlocked = h.mayBeUnlocked || !slices.ContainsFunc(m.grants, func(held *grant) bool { return held.thread == m.thread })
+		h.mayBeUnlocked = h.mayBeUnlocked ||
+			!slices.ContainsFunc(m.grants, func(held *grant) bool { return held.thread == m.thread })
 		h.file.markOptionalPreviews()
 	}
 	if h.flags&unix.O_SYNC != 0 {
@@ -347,7 +358,8 @@ func (m *model) writeHandle(h *handle, offset int, data string) {
 func (m *model) checkUnreadAppends(h *handle, changed cells) {
 	if h.unreadAppends&changed != 0 {
 		// Is a lock holder's write a record of its own? Which handles see a truncation that is followed by appends?
-		m.rejectIf(h.mayHaveReadAppends || m.mayHoldLock(h) || h.file.remover != nil || h.flags&unix.O_APPEND != 0 || strings.Contains(h.getBaseContent(), "_"))
+		m.rejectIf(h.mayHaveReadAppends || m.mayHoldLock(h) || h.file.remover != nil || h.flags&unix.O_APPEND != 0 ||
+			strings.Contains(h.getBaseContent(), "_"))
 		h.replacesUnreadAppends = true
 	}
 }
@@ -362,7 +374,8 @@ func (m *model) continueStream(h *handle, offset int, data string) {
 		// Which content has a handle kept that was advanced while it had unsaved writes? Whose lock on the file exempts it?
 		m.rejectIf(slices.ContainsFunc(m.grants, func(held *grant) bool { return held.file == h.file }))
 		m.rejectIf(h.isReadable() && (m.mayHoldLock(h) || h.mayHaveEndedStream)) // Is it a record of a table?
-		m.rejectIf(h.streamBase < 0 || h.isDirty() || h.file.remover != nil || h.file.revisions[h.streamBase].content != h.streamed)
+		m.rejectIf(h.streamBase < 0 || h.isDirty() || h.file.remover != nil ||
+			h.file.revisions[h.streamBase].content != h.streamed)
 		h.base = max(h.streamBase, 0)
 		h.content, h.retainedSize, h.unreadAppends = h.getBaseContent(), len(h.getBaseContent()), 0
 	}
@@ -376,8 +389,12 @@ func (m *model) appendToHandle(h *handle, data string) {
 		m.requireVisibleAppends(f)
 		f.isReplacing = h.isResized
 	}
-	m.rejectIf(h.conflictCopy != nil || h.isRemovedByOtherHost() || h.findVisibleWriter() != nil || h.isUnknown && !h.isAppending)
-	appended := revision{content: f.getNewestContent(), isResized: h.isResized, isShortened: h.isShortened, mayBeLocked: true, mayBeUnlocked: true}
+	m.rejectIf(h.conflictCopy != nil || h.isRemovedByOtherHost() || h.findVisibleWriter() != nil ||
+		h.isUnknown && !h.isAppending)
+	appended := revision{
+		content: f.getNewestContent(), isResized: h.isResized, isShortened: h.isShortened, mayBeLocked: true,
+		mayBeUnlocked: true,
+	}
 	if h.isResized {
 		m.rejectIf(h.isStale()) // The append merges, but the truncation conflicts.
 		appended.content = h.content
@@ -432,12 +449,15 @@ func (m *model) saveHandle(h *handle) {
 		m.rejectIf(h.written == 0) // Only writes are said to be kept.
 		m.saveToCopy(h)
 	case intervening.written == 0 && h.mayMergeWithTruncations():
-		m.rejectIf(h.mayBeUnlocked || h.isResized || h.isMapped || slices.ContainsFunc(f.revisions[h.base+1:], func(newer revision) bool {
-			return newer.mayBeUnlocked || !strings.HasPrefix(h.getBaseContent(), newer.content) // A truncation can have preceded an extension.
-		}))
+		m.rejectIf(h.mayBeUnlocked || h.isResized || h.isMapped ||
+			slices.ContainsFunc(f.revisions[h.base+1:], func(newer revision) bool {
+				// A truncation can have preceded an extension.
+				return newer.mayBeUnlocked || !strings.HasPrefix(h.getBaseContent(), newer.content)
+			}))
 		saved.content = h.applyWrites(f.getNewestContent())
 		m.publishRevision(h, saved)
-	case h.base == len(f.revisions)-1, h.written != 0 && intervening.written == 0: // A truncation alone never beats written bytes.
+	case h.base == len(f.revisions)-1, h.written != 0 && intervening.written == 0:
+		// A truncation alone never beats written bytes.
 		// Does a lock holder's extension merge, like an append?
 		m.rejectIf(h.mayBeLocked && len(f.getNewestContent()) > len(h.getBaseContent()) &&
 			!slices.ContainsFunc(f.revisions[h.base+1:], func(newer revision) bool { return !newer.mayBeLocked }))
@@ -458,7 +478,8 @@ func (m *model) saveHandle(h *handle) {
 	h.hasUnreadBase = false
 }
 
-// mayMergeWithTruncations reports whether lock holders have shortened the file since the base of h, and have kept the cells that h has written under a lock.
+// mayMergeWithTruncations reports whether lock holders have shortened the file since the base of h, and have kept the
+// cells that h has written under a lock.
 func (h *handle) mayMergeWithTruncations() bool {
 	newer := h.file.revisions[h.base+1:]
 	isShortened := slices.ContainsFunc(newer, func(saved revision) bool { return saved.isShortened })
@@ -500,7 +521,8 @@ func (m *model) loseToSave(h *handle) {
 
 func (m *model) saveToCopy(h *handle) {
 	if h.conflictCopy == nil && h.mixesWithUnreadBase() {
-		m.rejectIf(h.isResized || h.isRemovedByOtherHost() || strings.Contains(h.getBaseContent(), "_")) // Does a hole count as a saved byte?
+		// Does a hole count as a saved byte?
+		m.rejectIf(h.isResized || h.isRemovedByOtherHost() || strings.Contains(h.getBaseContent(), "_"))
 		h.content = h.applyWrites("")
 	}
 	h.hasUnreadBase = false

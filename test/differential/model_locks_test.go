@@ -23,7 +23,8 @@ type grant struct {
 	firstThreadTime int
 	// renumberCount is that of the handle of the request.
 	renumberCount int
-	// used lists the writable handles that thread has used since time, and guarded adds those of the grants that this one replaced.
+	// used lists the writable handles that thread has used since time, and guarded adds those of the grants that this one
+	// replaced.
 	used, guarded []*handle
 	// reopened lists the handles of file whose descriptors thread has reopened since time.
 	reopened []*handle
@@ -33,7 +34,8 @@ type grant struct {
 func (m *model) mayHoldLock(h *handle) bool {
 	return m.hasProcess(func(user *process) bool {
 		return (user == m.caller || user.hasHandle(h)) && slices.ContainsFunc(m.grants, func(held *grant) bool {
-			return held.owner.process == user || m.threads[held.thread] == user || held.owner.handle == h || user.hasHandle(held.owner.handle)
+			return held.owner.process == user || m.threads[held.thread] == user || held.owner.handle == h ||
+				user.hasHandle(held.owner.handle)
 		})
 	})
 }
@@ -68,7 +70,10 @@ func (m *model) recordUse(h *handle) {
 }
 
 func (m *model) requestLock(h *handle, o operation) (errno string) {
-	requested := &grant{owner: lockOwner{process: m.caller}, file: h.file, cells: allCells << o.Offset, mode: o.Mode, thread: m.thread, time: m.time}
+	requested := &grant{
+		owner: lockOwner{process: m.caller}, file: h.file, cells: allCells << o.Offset, mode: o.Mode,
+		thread: m.thread, time: m.time,
+	}
 	if o.Call == "flock" || o.Call == "ofd-setlk" {
 		requested.owner = lockOwner{handle: h, isFlock: o.Call == "flock"}
 	}
@@ -78,11 +83,16 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 	requested.firstTime, requested.isPartial = m.time, requested.cells != allCells
 	requested.renumberCount, requested.firstThreadTime = h.renumberCount, m.time
 	m.requireOneNumber(h, requested.owner)
-	isHolder := slices.ContainsFunc(m.grants, func(held *grant) bool { return held.file == h.file && held.owner == requested.owner })
-	isWeakening := slices.ContainsFunc(m.grants, func(held *grant) bool { return held.isWeakenedBy(h, requested.owner, requested.cells, o.Mode) })
+	isHolder := slices.ContainsFunc(m.grants, func(held *grant) bool {
+		return held.file == h.file && held.owner == requested.owner
+	})
+	isWeakening := slices.ContainsFunc(m.grants, func(held *grant) bool {
+		return held.isWeakenedBy(h, requested.owner, requested.cells, o.Mode)
+	})
 	for _, held := range m.grants {
 		switch {
-		case held.file != h.file || held.owner.isFlock != requested.owner.isFlock || held.cells&requested.cells == 0 || o.Mode == unlocked:
+		case held.file != h.file || held.owner.isFlock != requested.owner.isFlock || held.cells&requested.cells == 0 ||
+			o.Mode == unlocked:
 		case held.owner == requested.owner:
 			// Which thread holds a lock that two have taken?
 			m.rejectIf(held.thread != m.thread && slices.ContainsFunc(m.grants, func(other *grant) bool {
@@ -154,7 +164,9 @@ func (m *model) isRewrittenBySurvivor(h *handle) bool {
 // to mode, it first saves the handles that those locks guard, and returns true.
 func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lockMode) (isWeakened bool) {
 	m.requireOneNumber(h, owner)
-	weakened := slices.DeleteFunc(slices.Clone(m.grants), func(held *grant) bool { return !held.isWeakenedBy(h, owner, changed, mode) })
+	weakened := slices.DeleteFunc(slices.Clone(m.grants), func(held *grant) bool {
+		return !held.isWeakenedBy(h, owner, changed, mode)
+	})
 	for _, held := range weakened {
 		m.rejectIf(slices.ContainsFunc(held.reopened, func(other *handle) bool { // Is a reopen a use?
 			return other.isDirty() && other != h && !slices.Contains(held.guarded, other)

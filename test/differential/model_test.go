@@ -117,9 +117,10 @@ func (m *model) applyCall(o operation) prediction {
 		}
 	}
 	// Is an fstat a use of a handle that was opened under the lock?
-	m.rejectIf((o.Call == "fstat" || o.Call == "load") && h.isWritable() && slices.ContainsFunc(m.grants, func(held *grant) bool {
-		return held.thread == m.thread && held.time < h.openTime && !slices.Contains(held.used, h)
-	}))
+	m.rejectIf((o.Call == "fstat" || o.Call == "load") && h.isWritable() &&
+		slices.ContainsFunc(m.grants, func(held *grant) bool {
+			return held.thread == m.thread && held.time < h.openTime && !slices.Contains(held.used, h)
+		}))
 	switch o.Call {
 	case "fork":
 		m.threads[o.NewID] = &process{host: m.caller.host, parent: m.caller, descriptors: maps.Clone(m.caller.descriptors)}
@@ -154,7 +155,8 @@ func (m *model) applyCall(o operation) prediction {
 	case "store":
 		seen := m.readHandle(h)
 		m.rejectIf(seen.mayLag || o.Offset+len(o.Data) > min(len(seen.local), len(seen.mount))) // SIGBUS
-		m.rejectIf(strings.HasPrefix(seen.mount[min(o.Offset, len(seen.mount)):], o.Data))      // A store of equal bytes is undetectable.
+		// A store of equal bytes is undetectable.
+		m.rejectIf(strings.HasPrefix(seen.mount[min(o.Offset, len(seen.mount)):], o.Data))
 		h.isMapped = true
 		h.recordContentRead()
 		m.writeHandle(h, o.Offset, o.Data)
@@ -201,7 +203,9 @@ func (m *model) applyAfterLostEdit(h *handle, o operation) (isChange bool) {
 }
 
 func convertToSizes(contents prediction) prediction {
-	return prediction{local: strconv.Itoa(len(contents.local)), mount: strconv.Itoa(len(contents.mount)), mayLag: contents.mayLag}
+	return prediction{
+		local: strconv.Itoa(len(contents.local)), mount: strconv.Itoa(len(contents.mount)), mayLag: contents.mayLag,
+	}
 }
 
 func (m *model) openPath(o operation) (errno string) {
@@ -239,8 +243,10 @@ func (m *model) applyToPath(o operation) prediction {
 	case "truncate":
 		h := m.openHandle(target, unix.O_WRONLY)
 		defer h.removeFromFile()
-		m.rejectIf(h.base == 0 && o.Length == 0)                                                                     // Is a truncation of nothing the first save?
-		m.rejectIf(h.hasSibling(func(other *handle) bool { return other.opener == m.caller && other.written != 0 })) // Does a process race with itself?
+		// Is a truncation of nothing the first save?
+		m.rejectIf(h.base == 0 && o.Length == 0)
+		// Does a process race with itself?
+		m.rejectIf(h.hasSibling(func(other *handle) bool { return other.opener == m.caller && other.written != 0 }))
 		for _, other := range target.handles {
 			other.mayHaveEndedRewrite = other.mayHaveEndedRewrite || other != h && other.opener == m.caller
 		}
@@ -291,7 +297,8 @@ func (m *model) syncHandle(h *handle) {
 func (m *model) saveVisibleWriters(h *handle) {
 	if writer := h.findVisibleWriter(); writer != nil {
 		// Which bytes does h read, and which handles follow a save that their process has not asked for?
-		m.rejectIf(h.isUnknown || h.isDirty() || writer.hasSibling(func(other *handle) bool { return other != h && other.isWritable() }))
+		m.rejectIf(h.isUnknown || h.isDirty() ||
+			writer.hasSibling(func(other *handle) bool { return other != h && other.isWritable() }))
 		m.rejectIf(h.isWritable() && (!writer.opener.isOrDescendsFrom(h.opener) || !m.caller.isOrDescendsFrom(h.opener)))
 		m.saveHandle(writer)
 	}
@@ -342,7 +349,8 @@ func (m *model) closeDescriptor(descriptor int) {
 			return held.isWeakenedBy(h, lockOwner{process: m.caller}, allCells, unlocked)
 		}))
 	}
-	m.rejectIf(isWriter && h.isDirty() && h.content != "") // Is an ftruncate to a size above 0 a write, or a bare truncation?
+	// Is an ftruncate to a size above 0 a write, or a bare truncation?
+	m.rejectIf(isWriter && h.isDirty() && h.content != "")
 	isUnlocking := m.weakenLocks(h, lockOwner{process: m.caller}, allCells, unlocked)
 	m.rejectIf(isUnlocking && h.isDirty() && !m.isRewrittenBySurvivor(h)) // An unlock publishes, but this close does not.
 }
@@ -382,7 +390,8 @@ func (m *model) endProcess(isKilled bool) {
 	for _, descriptor := range descriptors {
 		h := m.caller.descriptors[descriptor]
 		// The kernel chooses the order of the closes.
-		m.rejectIf(h.isDirty() && (h.isStale() && m.mayHoldLock(h) || h.hasSibling(func(other *handle) bool { return other.isDirty() && m.caller.hasHandle(other) })))
+		m.rejectIf(h.isDirty() && (h.isStale() && m.mayHoldLock(h) ||
+			h.hasSibling(func(other *handle) bool { return other.isDirty() && m.caller.hasHandle(other) })))
 		m.rejectIf(h.isDirty() && h.hasAppendingSibling())
 		if !isKilled {
 			continue

@@ -91,7 +91,9 @@ var flagByName = map[string]openFlags{
 }
 
 func (f openFlags) String() string {
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(flagByName)), func(name string) bool { return f&flagByName[name] == 0 })
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(flagByName)), func(name string) bool {
+		return f&flagByName[name] == 0
+	})
 	if f&unix.O_ACCMODE == unix.O_RDONLY {
 		names = append(names, "RDONLY")
 	}

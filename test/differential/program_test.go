@@ -89,7 +89,8 @@ func generateProgram(seed uint64, isUnrestricted bool) program {
 	result.isIdentical, result.isUnrestricted = seed%2 == 0, isUnrestricted
 	calls := strings.Fields("open open open close close read read read write write write write read-file write-file")
 	for _, group := range []string{
-		"fork exit", "fork kill", "thread", "dup", "reopen", "load store", "ftruncate", "truncate", "fsync fsync", "fstat lseek stat",
+		"fork exit", "fork kill", "thread", "dup", "reopen", "load store", "ftruncate", "truncate", "fsync fsync",
+		"fstat lseek stat",
 		"flock flock flock", "setlk setlk setlk getlk", "ofd-setlk ofd-setlk", "rename list", "unlink",
 	} {
 		if random.IntN(2) == 0 {
@@ -103,7 +104,8 @@ func generateProgram(seed uint64, isUnrestricted bool) program {
 			state.applyOperation(earlier)
 		}
 		extended := result
-		extended.operations = slices.Concat(result.operations, drawOperations(random, state, pickOne(random, calls...), usedPaths, id))
+		extended.operations = slices.Concat(result.operations,
+			drawOperations(random, state, pickOne(random, calls...), usedPaths, id))
 		if extended.predictSteps() != nil {
 			result = extended
 		}
@@ -160,10 +162,13 @@ func drawOperations(random *rand.Rand, state *model, call string, usedPaths []st
 		if len(descriptors) >= 4 {
 			return nil
 		}
-		if drawn.Flags = pickOne[openFlags](random, unix.O_RDONLY, unix.O_WRONLY, unix.O_RDWR, unix.O_RDWR); drawn.Flags != unix.O_RDONLY {
-			drawn.Flags |= openFlags(pickOne(random, 0, 0, 0, unix.O_TRUNC) | pickOne(random, 0, 0, 0, 0, unix.O_APPEND) | pickOne(random, 0, 0, 0, 0, 0, 0, unix.O_SYNC))
+		if drawn.Flags = pickOne[openFlags](random, unix.O_RDONLY, unix.O_WRONLY, unix.O_RDWR,
+			unix.O_RDWR); drawn.Flags != unix.O_RDONLY {
+			drawn.Flags |= openFlags(pickOne(random, 0, 0, 0, unix.O_TRUNC) | pickOne(random, 0, 0, 0, 0,
+				unix.O_APPEND) | pickOne(random, 0, 0, 0, 0, 0, 0, unix.O_SYNC))
 		}
-		drawn.Flags |= pickOne[openFlags](random, 0, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT|unix.O_EXCL)
+		drawn.Flags |= pickOne[openFlags](random, 0, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT,
+			unix.O_CREAT|unix.O_EXCL)
 	case "write", "store":
 		drawn.Data = strings.Repeat(letter, pickOne(random, 1, 1, 2, 3))
 	case "flock", "setlk", "ofd-setlk", "getlk":
@@ -177,7 +182,8 @@ func drawOperations(random *rand.Rand, state *model, call string, usedPaths []st
 		drawn.Call = "read"
 		return wrapInOpen(drawn)
 	case "write-file":
-		drawn.Call, drawn.Flags, drawn.Offset, drawn.Data = "write", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC, 0, strings.Repeat(letter, 1+random.IntN(8))
+		drawn.Call, drawn.Flags, drawn.Offset, drawn.Data = "write", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC, 0,
+			strings.Repeat(letter, 1+random.IntN(8))
 		return wrapInOpen(drawn)
 	}
 	return []operation{drawn}

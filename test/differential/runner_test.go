@@ -88,13 +88,16 @@ func (a *agentThread) endProcess(call string) string {
 
 // runSteps returns the results up to the first one that is not expected, or all if expected is nil. directories
 // holds the working directory on each host. A result that may lag is polled for lagTimeout.
-func (r *runner) runSteps(steps []step, expected []string, cellBytes int, directories []string, lagTimeout time.Duration) (results []string) {
+func (r *runner) runSteps(
+	steps []step, expected []string, cellBytes int, directories []string, lagTimeout time.Duration,
+) (results []string) {
 	threads := map[int]*agentThread{}
 	// The processes t0 and t1 have the negative ids of their hosts' observers beside them.
 	for _, id := range []int{0, 1, ^0, ^1} {
 		threads[id] = r.forkProcess(r.root)
 		defer threads[id].endProcess("exit")
-		require.Empty(r.t, threads[id].executeCall(operation{Call: "chdir", Path: directories[max(id, ^id)%len(directories)]}, 0))
+		require.Empty(r.t,
+			threads[id].executeCall(operation{Call: "chdir", Path: directories[max(id, ^id)%len(directories)]}, 0))
 	}
 	defer func() {
 		for _, thread := range threads {

@@ -74,7 +74,8 @@ func checkTree(t *testing.T, path string) {
 	require.NoError(t, err)
 	require.Len(t, copies, 1)
 	for name, expected := range map[string][]byte{
-		"small": smallContent, "link": smallContent, "large": largeContent, "raced": []byte("first"), copies[0]: []byte("second"),
+		"small": smallContent, "link": smallContent, "large": largeContent, "raced": []byte("first"),
+		copies[0]: []byte("second"),
 	} {
 		content, err := os.ReadFile(filepath.Join(path, name))
 		require.NoError(t, err)
@@ -133,7 +134,8 @@ func writeFixture(t *testing.T, archive string) {
 
 // lockAddresses waits until no other run of this test uses the addresses of the archives.
 func lockAddresses(t *testing.T) {
-	file, err := os.OpenFile(filepath.Join(os.TempDir(), fmt.Sprintf("duplexfs-formats-%d.lock", os.Getuid())), os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(os.TempDir(), fmt.Sprintf("duplexfs-formats-%d.lock", os.Getuid())),
+		os.O_CREATE, 0o600)
 	require.NoError(t, err)
 	t.Cleanup(func() { file.Close() })
 	require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))

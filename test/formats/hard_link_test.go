@@ -18,7 +18,8 @@ import (
 
 const linkArchive = "testdata/cases/v2-hard-link.tar.gz"
 
-var writesLinkArchive = flag.Bool("write-hard-link", false, "write "+linkArchive+"; DUPLEXFS_TEST_BINARY must be a build of cluster version 2")
+var writesLinkArchive = flag.Bool("write-hard-link", false,
+	"write "+linkArchive+"; DUPLEXFS_TEST_BINARY must be a build of cluster version 2")
 
 // writeLinkArchive leaves two links whose extents refer to a noncurrent version of their former first name.
 func writeLinkArchive(t *testing.T) {
@@ -51,7 +52,9 @@ func TestHardLinkOfVersion2OutlastsTheVersionsOfItsFormerName(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, len(versions["first"]), 1)
 	for _, expired := range versions["first"][:len(versions["first"])-1] {
-		_, err := bucket.SDK.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: bucket.Bucket, Key: new("first"), VersionId: &expired.ID})
+		_, err := bucket.SDK.DeleteObject(t.Context(), &s3.DeleteObjectInput{
+			Bucket: bucket.Bucket, Key: new("first"), VersionId: &expired.ID,
+		})
 		require.NoError(t, err)
 	}
 	host, err := c.AddHost(t.Context())

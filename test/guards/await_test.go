@@ -19,7 +19,9 @@ func TestAwaitingTheExportOfAReplacedFileAwaitsItsName(t *testing.T) {
 	directory, file := h.createTree("d")
 	replacement := h.createEntry(directory.Inode, "temporary", model.KindFile)
 	mustCall(h, mountrpc.Save, h.newSave(replacement, model.Extent{Length: 5, Data: []byte("newer")}))
-	mustCall(h, mountrpc.Rename, &protocol.RenameRequest{ID: h.nextID(), Source: replacement.Location, Target: file.Location})
+	mustCall(h, mountrpc.Rename, &protocol.RenameRequest{
+		ID: h.nextID(), Source: replacement.Location, Target: file.Location,
+	})
 
 	mustCall(h, mountrpc.AwaitExport, &protocol.GetFileRequest{File: file})
 	body, err := s3client.New(&c.Info, "").GetObject(t.Context(), "d/file", "")

@@ -34,7 +34,9 @@ func TestSaveOfACollectedChunkFailsAfterTheFileMovedToAnotherShard(t *testing.T)
 	}
 	conflicting := h.newSave(moved, model.Extent{Offset: 4, Length: 4, Data: []byte("tail")})
 	conflicting.BaseSize, conflicting.Retained = 4, 4
-	conflicting.BaseSnapshot = &model.Snapshot{Stat: model.Stat{Size: 4}, Extents: model.Extents{{Length: 4, Chunk: collected}}}
+	conflicting.BaseSnapshot = &model.Snapshot{
+		Stat: model.Stat{Size: 4}, Extents: model.Extents{{Length: 4, Chunk: collected}},
+	}
 	assertRefused(h, status.DataLoss, mountrpc.Save, conflicting)
 
 	save := h.newSave(file, model.Extent{Length: 4, Chunk: stored})

@@ -24,7 +24,9 @@ func TestMain(m *testing.M) { devclustertest.Main(m) }
 
 func startCluster(t *testing.T) *devcluster.Cluster {
 	t.Parallel()
-	return devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: []string{"--lease=1h", "--shards=4"}})
+	return devclustertest.Start(t, devcluster.Config{
+		Gateways: 1, Stores: 1, GatewayArgs: []string{"--lease=1h", "--shards=4"},
+	})
 }
 
 // host speaks the mount protocol directly.
@@ -48,7 +50,9 @@ func newHost(t *testing.T, c *devcluster.Cluster, identity pki.Identity) *host {
 }
 
 // callGateway routes by shard 1 whatever the request names, because the one gateway leads every shard.
-func callGateway[Request, Response any](h *host, timeout time.Duration, method rpc.Method[Request, Response], request *Request) (*Response, error) {
+func callGateway[Request, Response any](
+	h *host, timeout time.Duration, method rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
 	ctx, cancel := context.WithTimeout(h.t.Context(), timeout)
 	defer cancel()
 	return membership.CallShard(ctx, h.router, 1, method, request)
@@ -61,7 +65,9 @@ func mustCall[Request, Response any](h *host, method rpc.Method[Request, Respons
 	return response
 }
 
-func assertRefused[Request, Response any](h *host, expected status.Code, method rpc.Method[Request, Response], request *Request) {
+func assertRefused[Request, Response any](
+	h *host, expected status.Code, method rpc.Method[Request, Response], request *Request,
+) {
 	h.t.Helper()
 	_, err := callGateway(h, time.Minute, method, request)
 	assert.Equal(h.t, expected, status.GetCode(err), "%s %+v: %v", method.Name, request, err)
@@ -73,7 +79,10 @@ func (h *host) nextID() model.RequestID {
 }
 
 func (h *host) newCreate(directory model.InodeID, name string, kind model.Kind) *protocol.CreateRequest {
-	return &protocol.CreateRequest{ID: h.nextID(), Location: model.Location{Directory: directory, Name: name}, Kind: kind, Attributes: model.Attributes{Mode: 0o755}}
+	return &protocol.CreateRequest{
+		ID: h.nextID(), Location: model.Location{Directory: directory, Name: name}, Kind: kind,
+		Attributes: model.Attributes{Mode: 0o755},
+	}
 }
 
 func (h *host) createEntry(directory model.InodeID, name string, kind model.Kind) model.FileRef {

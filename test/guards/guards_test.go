@@ -22,9 +22,13 @@ func assertChangesRefused(h *host, expected status.Code, file model.FileRef) {
 	assertRefused(h, expected, mountrpc.Create, h.newCreate(sibling.Directory, sibling.Name, model.KindFile))
 	assertRefused(h, expected, mountrpc.Create, h.newCreate(sibling.Directory, sibling.Name, model.KindDirectory))
 	assertRefused(h, expected, mountrpc.Save, h.newSave(file))
-	assertRefused(h, expected, mountrpc.SetAttributes, &protocol.SetAttributesRequest{ID: h.nextID(), File: file, Mask: protocol.SetMode})
+	assertRefused(h, expected, mountrpc.SetAttributes, &protocol.SetAttributesRequest{
+		ID: h.nextID(), File: file, Mask: protocol.SetMode,
+	})
 	assertRefused(h, expected, mountrpc.Remove, &protocol.RemoveRequest{ID: h.nextID(), Location: file.Location})
-	assertRefused(h, expected, mountrpc.Rename, &protocol.RenameRequest{ID: h.nextID(), Source: file.Location, Target: sibling})
+	assertRefused(h, expected, mountrpc.Rename, &protocol.RenameRequest{
+		ID: h.nextID(), Source: file.Location, Target: sibling,
+	})
 	assertRefused(h, expected, mountrpc.SetLock, h.newLock(file, model.LockExclusive))
 }
 
@@ -46,11 +50,14 @@ func TestPrefixIsEnforcedOnKnownInodeNumbers(t *testing.T) {
 		assertRefused(h, denied, mountrpc.ReadDirectory, &protocol.ReadDirectoryRequest{Directory: listed})
 	}
 	for source, target := range map[model.Location]model.Location{
-		file.Location: ownFile.Location, ownFile.Location: file.Location, ownDirectory.Location: {Directory: model.RootDirectory, Name: "moved"},
+		file.Location: ownFile.Location, ownFile.Location: file.Location,
+		ownDirectory.Location: {Directory: model.RootDirectory, Name: "moved"},
 	} {
 		assertRefused(h, denied, mountrpc.Rename, &protocol.RenameRequest{ID: h.nextID(), Source: source, Target: target})
 	}
-	assertRefused(h, denied, mountrpc.SetAttributes, &protocol.SetAttributesRequest{ID: h.nextID(), File: model.RootRef, Mask: protocol.SetMode})
+	assertRefused(h, denied, mountrpc.SetAttributes, &protocol.SetAttributesRequest{
+		ID: h.nextID(), File: model.RootRef, Mask: protocol.SetMode,
+	})
 	foreign := model.Extent{Length: 4, Object: &model.ObjectRef{Key: "western/file", Version: "null", Size: 100}}
 	assertRefused(h, denied, mountrpc.ReadExtent, &protocol.ReadExtentRequest{File: ownFile, Extent: foreign})
 	assertRefused(h, denied, mountrpc.ReadExtent, &protocol.ReadExtentRequest{File: file, Extent: foreign})
@@ -58,7 +65,9 @@ func TestPrefixIsEnforcedOnKnownInodeNumbers(t *testing.T) {
 
 	// A forwarding record must not lead the host out of its prefix.
 	mustCall(h, mountrpc.GetFile, &protocol.GetFileRequest{File: ownFile})
-	mustCall(owner, mountrpc.Rename, &protocol.RenameRequest{ID: owner.nextID(), Source: ownFile.Location, Target: file.Location})
+	mustCall(owner, mountrpc.Rename, &protocol.RenameRequest{
+		ID: owner.nextID(), Source: ownFile.Location, Target: file.Location,
+	})
 	assertRefused(h, denied, mountrpc.GetFile, &protocol.GetFileRequest{File: ownFile})
 	assertRefused(h, denied, mountrpc.Save, h.newSave(ownFile))
 }
@@ -69,8 +78,11 @@ func TestReadOnlyAndRootSquashAreEnforced(t *testing.T) {
 	directory, file := newHost(t, c, pki.Identity{Name: "squashed", RootSquash: true}).createTree("tree")
 	h := newHost(t, c, pki.Identity{Name: "reader", ReadOnly: true})
 	assertChangesRefused(h, status.ReadOnly, file)
-	assertRefused(h, status.ReadOnly, mountrpc.WriteChunk, &protocol.WriteChunkRequest{Directory: directory.Inode, Data: []byte("data")})
-	require.EqualValues(t, 65534, mustCall(h, mountrpc.GetFile, &protocol.GetFileRequest{File: file}).Snapshot.Stat.Attributes.UID)
+	assertRefused(h, status.ReadOnly, mountrpc.WriteChunk, &protocol.WriteChunkRequest{
+		Directory: directory.Inode, Data: []byte("data"),
+	})
+	require.EqualValues(t, 65534,
+		mustCall(h, mountrpc.GetFile, &protocol.GetFileRequest{File: file}).Snapshot.Stat.Attributes.UID)
 }
 
 func TestHostCannotUseAnotherLease(t *testing.T) {
@@ -100,7 +112,9 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 	h := newHost(t, startCluster(t), pki.Identity{Name: "host"})
 	directory, file := h.createTree("tree")
 	const invalid = status.InvalidArgument
-	chunk := mustCall(h, mountrpc.WriteChunk, &protocol.WriteChunkRequest{Directory: directory.Inode, Data: []byte("data")})
+	chunk := mustCall(h, mountrpc.WriteChunk, &protocol.WriteChunkRequest{
+		Directory: directory.Inode, Data: []byte("data"),
+	})
 	for _, extent := range []model.Extent{
 		{Length: 4},
 		{Length: 5, Data: []byte("data")},
@@ -113,22 +127,27 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 		assertRefused(h, invalid, mountrpc.Save, h.newSave(file, extent))
 		assertRefused(h, invalid, mountrpc.ReadExtent, &protocol.ReadExtentRequest{File: file, Extent: extent})
 	}
-	assertRefused(h, invalid, mountrpc.Save, h.newSave(file, model.Extent{Length: 4, Chunk: chunk}, model.Extent{Offset: 3, Length: 4, Chunk: chunk}))
-	assertRefused(h, invalid, mountrpc.Save, h.newSave(file, model.Extent{Offset: math.MaxUint64 - 1, Length: 4, Chunk: chunk}))
+	assertRefused(h, invalid, mountrpc.Save,
+		h.newSave(file, model.Extent{Length: 4, Chunk: chunk}, model.Extent{Offset: 3, Length: 4, Chunk: chunk}))
+	assertRefused(h, invalid, mountrpc.Save,
+		h.newSave(file, model.Extent{Offset: math.MaxUint64 - 1, Length: 4, Chunk: chunk}))
 	assertRefused(h, invalid, mountrpc.WriteChunk, &protocol.WriteChunkRequest{Directory: directory.Inode})
 
 	for _, shard := range []statemachine.ShardID{0, 5, 8191} {
 		inode := model.MakeInodeID(shard, 1, 1)
 		assertRefused(h, invalid, mountrpc.AcquireLease, &protocol.AcquireLeaseRequest{Shard: shard})
 		assertRefused(h, invalid, mountrpc.Create, h.newCreate(inode, "name", model.KindFile))
-		assertRefused(h, invalid, mountrpc.Rename, &protocol.RenameRequest{ID: h.nextID(), Source: file.Location, Target: model.Location{Directory: inode, Name: "name"}})
+		assertRefused(h, invalid, mountrpc.Rename, &protocol.RenameRequest{
+			ID: h.nextID(), Source: file.Location, Target: model.Location{Directory: inode, Name: "name"},
+		})
 		assertRefused(h, invalid, mountrpc.WriteChunk, &protocol.WriteChunkRequest{Directory: inode, Data: []byte("data")})
 		assertRefused(h, invalid, mountrpc.PinChunks, &protocol.PinChunksRequest{Chunks: []chunkref.Ref{{Shard: shard}}})
 	}
 	for _, name := range []string{"", ".", "..", "a/b", "a\x00", "\xff"} {
 		assertRefused(h, invalid, mountrpc.Create, h.newCreate(directory.Inode, name, model.KindFile))
 	}
-	assertRefused(h, status.NameTooLong, mountrpc.Create, h.newCreate(directory.Inode, strings.Repeat("x", 2000), model.KindFile))
+	assertRefused(h, status.NameTooLong, mountrpc.Create,
+		h.newCreate(directory.Inode, strings.Repeat("x", 2000), model.KindFile))
 	assertRefused(h, invalid, mountrpc.Create, h.newCreate(directory.Inode, "name", 9))
 	create := h.newCreate(directory.Inode, "name", model.KindFile)
 	create.ID.Slot = model.SlotCount

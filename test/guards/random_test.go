@@ -91,15 +91,22 @@ func newSender[Request, Response any](g *generator, method rpc.Method[Request, R
 // A command that panics is in the log, so it would stop every replica at every start.
 func TestRandomRequestsDoNotStopTheGateway(t *testing.T) {
 	c := startCluster(t)
-	g := &generator{newHost(t, c, pki.Identity{Name: "host"}), rand.New(rand.NewPCG(*seed, 0)), map[reflect.Type][]reflect.Value{}}
+	g := &generator{
+		newHost(t, c, pki.Identity{Name: "host"}), rand.New(rand.NewPCG(*seed, 0)), map[reflect.Type][]reflect.Value{},
+	}
 	directory, file := g.createTree("tree")
-	chunk := mustCall(g.host, mountrpc.WriteChunk, &protocol.WriteChunkRequest{Directory: directory.Inode, Data: []byte("data")})
+	chunk := mustCall(g.host, mountrpc.WriteChunk, &protocol.WriteChunkRequest{
+		Directory: directory.Inode, Data: []byte("data"),
+	})
 	g.addKnown(model.RootRef, model.RootDirectory, model.RootParent, directory, directory.Inode, file, file.Inode, *chunk,
 		model.Extent{Length: 4, Chunk: chunk}, model.Extent{Offset: 1, Length: 1, Data: []byte("x")})
 	senders := []func() any{
-		newSender(g, mountrpc.Create), newSender(g, mountrpc.Create), newSender(g, mountrpc.Save), newSender(g, mountrpc.Save),
-		newSender(g, mountrpc.SetAttributes), newSender(g, mountrpc.Remove), newSender(g, mountrpc.Rename), newSender(g, mountrpc.SetLock),
-		newSender(g, mountrpc.TestLock), newSender(g, mountrpc.Lookup), newSender(g, mountrpc.GetFile), newSender(g, mountrpc.ReadDirectory),
+		newSender(g, mountrpc.Create), newSender(g, mountrpc.Create), newSender(g, mountrpc.Save),
+		newSender(g, mountrpc.Save),
+		newSender(g, mountrpc.SetAttributes), newSender(g, mountrpc.Remove), newSender(g, mountrpc.Rename),
+		newSender(g, mountrpc.SetLock),
+		newSender(g, mountrpc.TestLock), newSender(g, mountrpc.Lookup), newSender(g, mountrpc.GetFile),
+		newSender(g, mountrpc.ReadDirectory),
 		newSender(g, mountrpc.ReadExtent), newSender(g, mountrpc.PinChunks),
 	}
 	for index := range *requestCount {

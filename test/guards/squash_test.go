@@ -19,7 +19,9 @@ func startSquashedHost(t *testing.T) (owner, squashed *host) {
 }
 
 func (h *host) newModeChange(file model.FileRef, mode uint32) *protocol.SetAttributesRequest {
-	return &protocol.SetAttributesRequest{ID: h.nextID(), File: file, Mask: protocol.SetMode, Attributes: model.Attributes{Mode: mode}}
+	return &protocol.SetAttributesRequest{
+		ID: h.nextID(), File: file, Mask: protocol.SetMode, Attributes: model.Attributes{Mode: mode},
+	}
 }
 
 func (h *host) setMode(file model.FileRef, mode uint32) {
@@ -35,22 +37,28 @@ func (h *host) newSaveFrom(file model.FileRef, base model.Revision) *protocol.Sa
 func TestSquashedHostGetsNoContentOfAPrivateFileOfRoot(t *testing.T) {
 	owner, h := startSquashedHost(t)
 	_, file := owner.createTree("tree")
-	require.NotEmpty(t, mustCall(h, mountrpc.GetFile, &protocol.GetFileRequest{File: file, Content: true}).Snapshot.Extents)
+	require.NotEmpty(t,
+		mustCall(h, mountrpc.GetFile, &protocol.GetFileRequest{File: file, Content: true}).Snapshot.Extents)
 	owner.setMode(file, 0o640)
 	secret := &protocol.AttributeChange{Attribute: model.ExtendedAttribute{Name: "user.secret", Value: []byte("value")}}
-	mustCall(owner, mountrpc.SetAttributes, &protocol.SetAttributesRequest{ID: owner.nextID(), File: file, Extended: secret})
+	mustCall(owner, mountrpc.SetAttributes, &protocol.SetAttributesRequest{
+		ID: owner.nextID(), File: file, Extended: secret,
+	})
 
 	reply := mustCall(h, mountrpc.GetFile, &protocol.GetFileRequest{File: file, ExtendedAttributes: true})
 	require.Empty(t, reply.Snapshot.Extents)
 	require.Empty(t, reply.ExtendedAttributes)
-	require.Empty(t, mustCall(h, mountrpc.Lookup, &protocol.LookupRequest{Location: file.Location, Content: true}).Snapshot.Extents)
+	require.Empty(t,
+		mustCall(h, mountrpc.Lookup, &protocol.LookupRequest{Location: file.Location, Content: true}).Snapshot.Extents)
 	lookup := &protocol.FileLookupRequest{Location: file.Location, NeedsBytes: true}
 	require.Empty(t, mustCall(h, mountrpc.LookupFile, lookup).Entry.Snapshot.Extents)
 	assertRefused(h, status.PermissionDenied, mountrpc.GetFile, &protocol.GetFileRequest{File: file, Content: true})
 	assertRefused(h, status.PermissionDenied, mountrpc.SetLock, h.newLock(file, model.LockShared))
 	for _, object := range []model.ObjectRef{{}, {Version: "null"}, {Version: "null", ETag: "*"}} {
 		object.Key, object.Size = "tree/file", 100
-		assertRefused(h, status.PermissionDenied, mountrpc.ReadExtent, &protocol.ReadExtentRequest{File: file, Extent: model.Extent{Length: 4, Object: &object}})
+		assertRefused(h, status.PermissionDenied, mountrpc.ReadExtent, &protocol.ReadExtentRequest{
+			File: file, Extent: model.Extent{Length: 4, Object: &object},
+		})
 	}
 }
 
@@ -63,11 +71,15 @@ func TestSquashedHostReachesNothingBelowAPrivateDirectoryOfRoot(t *testing.T) {
 	mustCall(h, mountrpc.ReadDirectory, &protocol.ReadDirectoryRequest{Directory: inner.Inode})
 	owner.setMode(private, 0o700)
 	for _, directory := range []model.InodeID{private.Inode, inner.Inode} {
-		assertRefused(h, status.PermissionDenied, mountrpc.ReadDirectory, &protocol.ReadDirectoryRequest{Directory: directory})
-		assertRefused(h, status.PermissionDenied, mountrpc.Lookup, &protocol.LookupRequest{Location: model.Location{Directory: directory, Name: "file"}})
+		assertRefused(h, status.PermissionDenied, mountrpc.ReadDirectory,
+			&protocol.ReadDirectoryRequest{Directory: directory})
+		assertRefused(h, status.PermissionDenied, mountrpc.Lookup, &protocol.LookupRequest{
+			Location: model.Location{Directory: directory, Name: "file"},
+		})
 	}
 	assertRefused(h, status.PermissionDenied, mountrpc.GetFile, &protocol.GetFileRequest{File: file, Content: true})
-	assertRefused(h, status.PermissionDenied, mountrpc.RestorePrefix, &protocol.RestorePrefixRequest{Prefix: "private/new/"})
+	assertRefused(h, status.PermissionDenied, mountrpc.RestorePrefix,
+		&protocol.RestorePrefixRequest{Prefix: "private/new/"})
 	assertChangesRefused(h, status.PermissionDenied, file)
 }
 
@@ -82,16 +94,25 @@ func TestSquashedHostChangesNoFileOfRoot(t *testing.T) {
 
 	owner.setMode(directory, 0o1777)
 	own := h.createEntry(directory.Inode, "own", model.KindFile)
-	assertRefused(h, status.PermissionDenied, mountrpc.Remove, &protocol.RemoveRequest{ID: h.nextID(), Location: file.Location, RequiredOwner: model.MakeUser(0)})
-	assertRefused(h, status.PermissionDenied, mountrpc.Rename, &protocol.RenameRequest{ID: h.nextID(), Source: own.Location, Target: file.Location})
-	assertRefused(h, status.PermissionDenied, mountrpc.Rename, &protocol.RenameRequest{ID: h.nextID(), Source: file.Location, Target: own.Location})
-	assertRefused(h, status.PermissionDenied, mountrpc.Link, &protocol.LinkRequest{ID: h.nextID(), File: file, Location: model.Location{Directory: directory.Inode, Name: "link"}})
+	assertRefused(h, status.PermissionDenied, mountrpc.Remove, &protocol.RemoveRequest{
+		ID: h.nextID(), Location: file.Location, RequiredOwner: model.MakeUser(0),
+	})
+	assertRefused(h, status.PermissionDenied, mountrpc.Rename, &protocol.RenameRequest{
+		ID: h.nextID(), Source: own.Location, Target: file.Location,
+	})
+	assertRefused(h, status.PermissionDenied, mountrpc.Rename, &protocol.RenameRequest{
+		ID: h.nextID(), Source: file.Location, Target: own.Location,
+	})
+	assertRefused(h, status.PermissionDenied, mountrpc.Link, &protocol.LinkRequest{
+		ID: h.nextID(), File: file, Location: model.Location{Directory: directory.Inode, Name: "link"},
+	})
 
 	owner.setMode(file, 0o4777)
 	assertRefused(h, status.PermissionDenied, mountrpc.SetAttributes, h.newModeChange(file, 0o6777))
 	save := h.newSaveFrom(file, 1)
 	save.Mask, save.Attributes = protocol.SetPermissions, model.Attributes{Mode: 0o4700, UID: 1001, GID: 1001}
-	require.Equal(t, model.Attributes{Mode: 0o777}, mustCall(h, mountrpc.Save, save).Snapshot.Stat.Attributes.GetPermissions())
+	require.Equal(t, model.Attributes{Mode: 0o777},
+		mustCall(h, mountrpc.Save, save).Snapshot.Stat.Attributes.GetPermissions())
 }
 
 func TestSquashedHostGainsNoWritableDirectoryInOneOfRoot(t *testing.T) {
@@ -99,10 +120,14 @@ func TestSquashedHostGainsNoWritableDirectoryInOneOfRoot(t *testing.T) {
 	directory, _ := owner.createTree("tree")
 	former := owner.createEntry(directory.Inode, "former", model.KindDirectory)
 	owner.setMode(former, 0o777)
-	mustCall(owner, mountrpc.Remove, &protocol.RemoveRequest{ID: owner.nextID(), Location: former.Location, IsDirectory: true})
+	mustCall(owner, mountrpc.Remove, &protocol.RemoveRequest{
+		ID: owner.nextID(), Location: former.Location, IsDirectory: true,
+	})
 	protected := owner.createEntry(directory.Inode, "protected", model.KindDirectory)
 	owner.setMode(protected, 0o755)
-	mustCall(owner, mountrpc.Remove, &protocol.RemoveRequest{ID: owner.nextID(), Location: protected.Location, IsDirectory: true})
+	mustCall(owner, mountrpc.Remove, &protocol.RemoveRequest{
+		ID: owner.nextID(), Location: protected.Location, IsDirectory: true,
+	})
 	claimed := model.Attributes{UID: 1001, GID: 1001, Mode: 0o777}
 	for name, expected := range map[string]model.Attributes{"former": claimed, "protected": {GID: 1001, Mode: 0o755}} {
 		create := h.newCreate(directory.Inode, name, model.KindDirectory)
@@ -110,8 +135,11 @@ func TestSquashedHostGainsNoWritableDirectoryInOneOfRoot(t *testing.T) {
 		require.Equal(t, expected, mustCall(h, mountrpc.Create, create).Snapshot.Stat.Attributes.GetPermissions())
 	}
 	mustCall(h, mountrpc.RestorePrefix, &protocol.RestorePrefixRequest{Prefix: "tree/prefix/", Permissions: &claimed})
-	if reply, err := callGateway(owner, time.Minute, mountrpc.Lookup, &protocol.LookupRequest{Location: model.Location{Directory: directory.Inode, Name: "prefix"}}); err == nil {
-		require.False(t, reply.Snapshot.Stat.Attributes.PermitsNonRoot(model.AccessWrite)) // The empty prefix can have been pruned.
+	if reply, err := callGateway(owner, time.Minute, mountrpc.Lookup, &protocol.LookupRequest{
+		Location: model.Location{Directory: directory.Inode, Name: "prefix"},
+	}); err == nil {
+		// The empty prefix can have been pruned.
+		require.False(t, reply.Snapshot.Stat.Attributes.PermitsNonRoot(model.AccessWrite))
 	}
 }
 

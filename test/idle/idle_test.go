@@ -22,7 +22,9 @@ func TestMain(m *testing.M) { devclustertest.Main(m) }
 func TestIdleHandleNeverTakesSecondLockOnRenamedFile(t *testing.T) {
 	t.Parallel()
 	const active, holder, paused = 0, 1, 2
-	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 3, GatewayArgs: []string{"--shards=12", "--lease=1m"}})
+	cluster := devclustertest.Start(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 3, GatewayArgs: []string{"--shards=12", "--lease=1m"},
+	})
 	require.NotEqual(t, model.RootDirectory.Home(), model.GetPrefixShard("other/", 12))
 	getPath := func(host int, name string) string { return filepath.Join(cluster.Info.Mounts[host].Path, name) }
 	openFile := func(host int, name string) *os.File {

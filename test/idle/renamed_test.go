@@ -18,7 +18,9 @@ import (
 
 func TestIdleDescriptorsFollowAnotherHostsRename(t *testing.T) {
 	t.Parallel()
-	cluster := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: []string{"--lease=1m"}})
+	cluster := devclustertest.Start(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Hosts: 2, GatewayArgs: []string{"--lease=1m"},
+	})
 	getPath := func(host int, name string) string { return filepath.Join(cluster.Info.Mounts[host].Path, name) }
 	require.NoError(t, os.WriteFile(getPath(1, "file"), []byte("data"), 0o644))
 	require.NoError(t, unix.Setxattr(getPath(1, "file"), "user.kind", []byte("scan"), 0))

@@ -35,7 +35,8 @@ func TestPackagedBinaryRunsOutsideTheCheckoutAsAnOrdinaryUser(t *testing.T) {
 	root := filepath.Join(directory, "root")
 	runCommand(t, exec.Command("dpkg-deb", "--extract", packages[0], root))
 	for _, path := range []string{
-		"usr/sbin/mount.duplexfs", "usr/lib/systemd/system/duplexfs-gateway.service", "usr/share/bash-completion/completions/duplexfs",
+		"usr/sbin/mount.duplexfs", "usr/lib/systemd/system/duplexfs-gateway.service",
+		"usr/share/bash-completion/completions/duplexfs",
 		"usr/share/doc/duplexfs/deploy/prometheus/alerts.yml", "etc/logrotate.d/duplexfs",
 	} {
 		info, err := os.Stat(filepath.Join(root, path))
@@ -69,5 +70,6 @@ func TestPackagedBinaryRunsOutsideTheCheckoutAsAnOrdinaryUser(t *testing.T) {
 		_, err := os.Stat(infoPath)
 		return err == nil
 	}, 3*time.Minute, 50*time.Millisecond)
-	require.Contains(t, runCommand(t, newUserCommand("node", "wait", "--cluster", infoPath, "--timeout", "3m")), "shards are healthy")
+	require.Contains(t, runCommand(t, newUserCommand("node", "wait", "--cluster", infoPath, "--timeout", "3m")),
+		"shards are healthy")
 }

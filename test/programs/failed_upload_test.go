@@ -12,7 +12,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 )
 
-// writeThroughOutage writes a new file, and calls duringOutage while all gateways are paused for longer than the mount's timeout.
+// writeThroughOutage writes a new file, and calls duringOutage while all gateways are paused for longer than the
+// mount's timeout.
 func writeThroughOutage(s scenario, content string, duringOutage func(*os.File) error) *os.File {
 	file := s.openFile(filepath.Join(s.addMount(pki.Identity{}, "--timeout", "5s"), "f"), os.O_CREATE|os.O_WRONLY)
 	s.writeAt(file, content, 0)

@@ -186,7 +186,8 @@ func checkReadersOfGrowingLog(s scenario) {
 					content = append(content, tail...)
 				}
 				if count := bytes.Count(content, []byte(record)); count*len(record) != len(content) || int64(count) < minCount {
-					return errors.Join(err, fmt.Errorf("read %d records in %d bytes after %d were saved", count, len(content), minCount))
+					return errors.Join(err,
+						fmt.Errorf("read %d records in %d bytes after %d were saved", count, len(content), minCount))
 				}
 			}
 			return err

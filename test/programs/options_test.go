@@ -38,13 +38,15 @@ func checkPermissionsBetweenUsers(s scenario) {
 		expect_failure denied run_as 1002 ls private
 		expect_failure 'not permitted' run_as 1002 rm -f f
 		chgrp 5000 $H0/f; chmod 4660 $H0/f; run_as 1002 sh -c 'echo more >> f'; [ "$(stat -c %a $H2/f)" = 660 ]
-		chgrp 5000 $H0/private; chmod 2770 $H0/private; run_as 1002 mkdir private/d; [ "$(stat -c %g:%a $H2/private/d)" = 5000:2755 ]`)
+		chgrp 5000 $H0/private; chmod 2770 $H0/private; run_as 1002 mkdir private/d
+		[ "$(stat -c %g:%a $H2/private/d)" = 5000:2755 ]`)
 }
 
 func checkRootSquash(s scenario) {
 	s.requireRoot()
 	s.runScript(`
-		cd $H0; echo x > secret; chmod 600 secret; mkdir -m 1777 public; echo x > public/other; mkdir -m 700 private; echo x > private/f
+		cd $H0; echo x > secret; chmod 600 secret; mkdir -m 1777 public; echo x > public/other
+		mkdir -m 700 private; echo x > private/f
 		cd $SQUASHED
 		expect_failure denied cat secret
 		expect_failure denied cat private/f
@@ -57,7 +59,9 @@ func checkRootSquash(s scenario) {
 
 func checkReadOnlySubdirectory(s scenario) {
 	s.writeFile(s.getPath(0, "f"), "content")
-	for _, mount := range []string{s.addMount(pki.Identity{}, "--read-only"), s.addMount(pki.Identity{ReadOnly: true, Prefix: s.name + "/"})} {
+	for _, mount := range []string{
+		s.addMount(pki.Identity{}, "--read-only"), s.addMount(pki.Identity{ReadOnly: true, Prefix: s.name + "/"}),
+	} {
 		require.Equal(s, "content", s.readFile(filepath.Join(mount, "f")))
 		require.ErrorIs(s, os.Remove(filepath.Join(mount, "f")), unix.EROFS)
 	}
@@ -70,7 +74,8 @@ func checkMountHelper(s scenario) {
 		expect_failure 'unknown flag' ./mount.duplexfs $GATEWAY mnt -o $options,misspelled
 		./mount.duplexfs $GATEWAY:/mount-helper mnt -o $options; trap 'umount -l mnt || fusermount3 -uz mnt' EXIT
 		[ "$(cat mnt/f)" = content ]; expect_failure Read-only rm mnt/f; grep -q mounted log`,
-		"BINARY="+devclustertest.BuildBinary(s), "TLS="+s.cluster.Hosts[0].TLSDirectory, "GATEWAY="+s.cluster.Gateways[0].Address)
+		"BINARY="+devclustertest.BuildBinary(s), "TLS="+s.cluster.Hosts[0].TLSDirectory,
+		"GATEWAY="+s.cluster.Gateways[0].Address)
 }
 
 func checkSharedOpensSetting(s scenario) {

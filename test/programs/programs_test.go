@@ -15,9 +15,11 @@ compare_trees() { diff -r "$1" "$2"; diff <(describe_tree "$1") <(describe_tree 
 `
 
 var scriptByName = map[string]string{
-	"cp":    createTree + `cp -a tree $H0/; compare_trees tree $H1/tree; rm -r $H2/tree; [ ! -e $H0/tree ]`,
-	"tar":   createTree + `tar -cf $H0/t.tar tree; tar -C $H1 -xpf $H1/t.tar; compare_trees tree $H2/tree`,
-	"rsync": createTree + `rsync -a tree $H0/; echo x >> tree/a/f20; rm tree/a/f4; rsync -a --delete --inplace tree $H1/; compare_trees tree $H2/tree`,
+	"cp":  createTree + `cp -a tree $H0/; compare_trees tree $H1/tree; rm -r $H2/tree; [ ! -e $H0/tree ]`,
+	"tar": createTree + `tar -cf $H0/t.tar tree; tar -C $H1 -xpf $H1/t.tar; compare_trees tree $H2/tree`,
+	"rsync": createTree +
+		`rsync -a tree $H0/; echo x >> tree/a/f20; rm tree/a/f4; rsync -a --delete --inplace tree $H1/; ` +
+		`compare_trees tree $H2/tree`,
 	"git": createTree + `
 		git config --global user.name test; git config --global user.email test@example.com
 		git -C tree init -q; git -C tree add .; git -C tree commit -qm first
@@ -25,8 +27,9 @@ var scriptByName = map[string]string{
 		echo change > $H1/clone/a/f1; git -C $H1/clone commit -qam second; git -C $H1/clone gc -q
 		git -C $H2/clone fsck --strict; [ -z "$(git -C $H2/clone status --porcelain)" ]
 		[ "$(git -C $H0/clone show HEAD:a/f1)" = change ]; [ -z "$(find $H0 -name '*.conflict-*')" ]`,
-	"sed":     `echo draft > $H0/f; sed -i s/draft/final/ $H1/f; [ "$(cat $H0/f)" = final ]; [ "$(ls -A $H2)" = f ]`,
-	"execute": `cp "$(command -v bash)" $H0/bash; [ "$($H1/bash -c '$H1/bash -c true; readlink /proc/$$/exe; true')" = $H1/bash ]`,
+	"sed": `echo draft > $H0/f; sed -i s/draft/final/ $H1/f; [ "$(cat $H0/f)" = final ]; [ "$(ls -A $H2)" = f ]`,
+	"execute": `cp "$(command -v bash)" $H0/bash; [ "$($H1/bash -c '$H1/bash -c true; readlink /proc/$$/exe; ` +
+		`true')" = $H1/bash ]`,
 	"tail": `
 		echo first > $H0/log; tail -s 0.05 -f $H1/log > seen 2>&1 & trap "kill $!" EXIT
 		wait_until grep -q first seen; echo second >> $H0/log; echo third >> $H2/log; wait_until cmp -s seen $H0/log`,

@@ -13,7 +13,9 @@ import (
 )
 
 func TestSaveThatTimedOutCanBeRepeatedAndFencesNothing(t *testing.T) {
-	cluster := devclustertest.Start(t, devcluster.Config{Hosts: 1, Gateways: 1, Stores: 1, GatewayArgs: []string{"--lease=5m"}})
+	cluster := devclustertest.Start(t, devcluster.Config{
+		Hosts: 1, Gateways: 1, Stores: 1, GatewayArgs: []string{"--lease=5m"},
+	})
 	s := scenario{T: t, cluster: cluster, directories: []string{cluster.Hosts[0].MountPath}}
 	s.writeFile(s.getPath(0, "log"), "first,")
 

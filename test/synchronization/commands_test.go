@@ -43,7 +43,8 @@ func (f fixture) getPath(name string) string { return filepath.Join(f.Hosts[0].M
 func (f fixture) tryCommand(arguments ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
-	return exec.CommandContext(ctx, f.Config.Binary, append(arguments, "--json", "--cluster", f.InfoPath())...).CombinedOutput()
+	return exec.CommandContext(ctx, f.Config.Binary,
+		append(arguments, "--json", "--cluster", f.InfoPath())...).CombinedOutput()
 }
 
 func (f fixture) runCommand(arguments ...string) []byte {

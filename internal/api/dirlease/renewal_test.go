@@ -58,7 +58,9 @@ func TestRenewalsOfLargeClusterCoverOnlyParentDirectories(t *testing.T) {
 	cache := NewCache(1000)
 	useDirectory := func(parent, directory model.InodeID) {
 		location := model.Location{Directory: parent, Name: fmt.Sprint(directory)}
-		cache.FinishLookup(cache.BeginLookup(location), &Grant{Cacheable: true}, &model.Stat{Inode: directory, Kind: model.KindDirectory})
+		cache.FinishLookup(cache.BeginLookup(location), &Grant{Cacheable: true}, &model.Stat{
+			Inode: directory, Kind: model.KindDirectory,
+		})
 		cache.Get(location)
 	}
 	usePaths := func(shardCount int) {

@@ -45,7 +45,9 @@ type holder struct {
 
 // NewTable returns the table of a new leader. recall returns nil once the holder has dropped the directory.
 func NewTable[H comparable](recall func(context.Context, H, model.InodeID) error) *Table[H] {
-	return &Table[H]{recall: recall, previousExpiry: clock.Now() + Duration, changing: map[model.InodeID]int{}, holders: map[H]*holder{}}
+	return &Table[H]{
+		recall: recall, previousExpiry: clock.Now() + Duration, changing: map[model.InodeID]int{}, holders: map[H]*holder{},
+	}
 }
 
 // GetCounter must be called before the read whose result is passed to Grant.
@@ -66,7 +68,8 @@ func (t *Table[H]) Grant(key H, known Version, directory model.InodeID, readCoun
 	grant := Grant{Version: Version{record.incarnation, t.counter.Load()}}
 	if directory != 0 && t.changing[directory] == 0 {
 		changes, isComplete := t.getChangesAfter(readCounter)
-		grant.Cacheable = isComplete && !slices.ContainsFunc(changes, func(change Change) bool { return change.Directory == directory })
+		grant.Cacheable = isComplete &&
+			!slices.ContainsFunc(changes, func(change Change) bool { return change.Directory == directory })
 		word, bit := hashDirectory(directory)
 		record.filter[word] |= bit
 	}

@@ -74,7 +74,8 @@ func (list *Extents) UnmarshalMsg(data []byte) ([]byte, error) {
 				return nil, msgp.WrapError(err, index)
 			}
 			if earlier < 0 || earlier >= index || extents[earlier].Object == nil {
-				return nil, fmt.Errorf("extent %d refers to the object of extent %d, which is not an earlier object extent", index, earlier)
+				return nil, fmt.Errorf("extent %d refers to the object of extent %d, which is not an earlier object extent",
+					index, earlier)
 			}
 			shared = extents[earlier].Object
 		}

@@ -13,7 +13,9 @@ import (
 func makeObjectExtents(extentCount, objectCount int) (list Extents) {
 	for index := range uint64(extentCount) {
 		object := &ObjectRef{Key: strings.Repeat("k", 1000), Size: 1<<20 + index%uint64(objectCount)}
-		list = append(list, Extent{Offset: 2 * index, Length: 1, Data: []byte{}, Object: object}, Extent{Offset: 2*index + 1, Length: 1, Data: []byte("x")})
+		list = append(list, Extent{Offset: 2 * index, Length: 1, Data: []byte{}, Object: object}, Extent{
+			Offset: 2*index + 1, Length: 1, Data: []byte("x"),
+		})
 	}
 	return list
 }

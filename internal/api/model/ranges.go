@@ -51,7 +51,9 @@ func (r *Ranges[V]) SetRange(added Range[V], observe func(replaced, replacement 
 		}
 	}
 	var none V
-	replacement := slices.DeleteFunc(Ranges[V]{before, added, after}, func(part Range[V]) bool { return part.Value == none })
+	replacement := slices.DeleteFunc(Ranges[V]{before, added, after}, func(part Range[V]) bool {
+		return part.Value == none
+	})
 	if observe != nil {
 		observe(list[first:last], replacement)
 	}

@@ -64,7 +64,8 @@ type Stat struct {
 	ExtraLinkCount uint8
 	// ImportIndex identifies the last object write of the name, and is greater for a later one.
 	ImportIndex uint64
-	// CreationRevision is the revision at which a create reused the inode for a file that older handles must not reach, or 0.
+	// CreationRevision is the revision at which a create reused the inode for a file that older handles must not reach, or
+	// 0.
 	CreationRevision Revision
 	// UnmergeableRevision is the newest revision that is not a lock holder's write to the previous one.
 	UnmergeableRevision Revision
@@ -75,10 +76,12 @@ type Stat struct {
 	// SquashedBaseLimit exceeds each revision that a host with root squashing can have opened for writing,
 	// if the permissions have since excluded such hosts.
 	SquashedBaseLimit Revision
-	// RecordLockFiles has, besides zeros, files on which the writer of each revision after RecordLockBase held an exclusive lock on a part.
+	// RecordLockFiles has, besides zeros, files on which the writer of each revision after RecordLockBase held an
+	// exclusive lock on a part.
 	RecordLockFiles [4]InodeID
 	RecordLockBase  Revision
-	// CopyFloor is 0 unless the import of ImportRevision changed no byte. It is then the revision after the last import that did.
+	// CopyFloor is 0 unless the import of ImportRevision changed no byte. It is then the revision after the last import
+	// that did.
 	CopyFloor Revision
 	// These two are always false. They keep the index of the later fields in stored records.
 	HasUnsavedChanges     bool
@@ -106,7 +109,9 @@ func (s *Stat) HasImportedBytesAfter(base Revision) bool {
 
 // SharesRecordLock reports whether the writers of all revisions after base held a record lock on one of lockFiles.
 func (s *Stat) SharesRecordLock(lockFiles []InodeID, base Revision) bool {
-	return s.RecordLockBase <= base && slices.ContainsFunc(s.RecordLockFiles[:], func(file InodeID) bool { return file != 0 && slices.Contains(lockFiles, file) })
+	return s.RecordLockBase <= base && slices.ContainsFunc(s.RecordLockFiles[:], func(file InodeID) bool {
+		return file != 0 && slices.Contains(lockFiles, file)
+	})
 }
 
 // Snapshot is one revision with its content.

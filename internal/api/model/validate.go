@@ -17,12 +17,14 @@ func (e *Extent) Validate(shardCount int) error {
 	case len(e.Data) > 0:
 		isValid = e.Chunk == nil && e.Object == nil && e.Length == uint64(len(e.Data))
 	case e.Chunk != nil:
-		isValid = e.Object == nil && e.Chunk.Validate(shardCount) == nil && isWithin(e.SourceOffset, e.Length, uint64(e.Chunk.Size))
+		isValid = e.Object == nil && e.Chunk.Validate(shardCount) == nil &&
+			isWithin(e.SourceOffset, e.Length, uint64(e.Chunk.Size))
 	case e.Object != nil:
 		isValid = isWithin(e.SourceOffset, e.Length, e.Object.Size)
 	}
 	if !isValid {
-		return status.Errorf(status.InvalidArgument, "the extent of %d bytes at offset %d does not match its source", e.Length, e.Offset)
+		return status.Errorf(status.InvalidArgument, "the extent of %d bytes at offset %d does not match its source",
+			e.Length, e.Offset)
 	}
 	return nil
 }
@@ -33,7 +35,8 @@ func (list Extents) Validate(size uint64, shardCount int) error {
 	for index := range list {
 		extent := &list[index]
 		if extent.Offset < position || !isWithin(extent.Offset, extent.Length, size) {
-			return status.Errorf(status.InvalidArgument, "extent %d at offset %d is out of order or beyond size %d", index, extent.Offset, size)
+			return status.Errorf(status.InvalidArgument, "extent %d at offset %d is out of order or beyond size %d", index,
+				extent.Offset, size)
 		}
 		if err := extent.Validate(shardCount); err != nil {
 			return err

@@ -98,5 +98,6 @@ var RestorePrefix = rpc.NewMethod[protocol.RestorePrefixRequest, wire.Empty](481
 // RecallDirectory is called by a gateway on the connection of a directory lease holder.
 var RecallDirectory = rpc.NewMethod[dirlease.Recall, wire.Empty](450, "mount.recall_directory")
 
-// RecallIfChanged is called by a gateway. It returns once no holder trusts attributes of a directory that an import has changed.
+// RecallIfChanged is called by a gateway. It returns once no holder trusts attributes of a directory that an import has
+// changed.
 var RecallIfChanged = rpc.NewMethod[dirlease.Recall, wire.Empty](469, "mount.recall_if_changed")

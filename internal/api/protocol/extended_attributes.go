@@ -10,7 +10,9 @@ import (
 // Apply returns a copy of attributes with the change. If a condition of c fails, it returns attributes and the error.
 func (c *AttributeChange) Apply(attributes []model.ExtendedAttribute) ([]model.ExtendedAttribute, error) {
 	name := c.Attribute.Name
-	changed := slices.DeleteFunc(slices.Clone(attributes), func(attribute model.ExtendedAttribute) bool { return attribute.Name == name })
+	changed := slices.DeleteFunc(slices.Clone(attributes), func(attribute model.ExtendedAttribute) bool {
+		return attribute.Name == name
+	})
 	switch existed := len(changed) < len(attributes); {
 	case existed && c.MustCreate:
 		return attributes, status.Errorf(status.AlreadyExists, "extended attribute %q exists", name)

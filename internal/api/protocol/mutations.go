@@ -4,7 +4,8 @@ import "duplexfs.dev/duplexfs/internal/api/model"
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:replace model.User with:uint32
-//msgp:vartuple LastRead EarlierImport CreateRequest SaveRequest AttributeChange SetAttributesRequest RemoveRequest ReadPosition RenameRequest LockRequest
+//msgp:vartuple LastRead EarlierImport CreateRequest SaveRequest AttributeChange SetAttributesRequest RemoveRequest
+//msgp:vartuple ReadPosition RenameRequest LockRequest
 //msgp:vartuple UnsavedOverwrite
 
 // CreateRequest makes an inode. A new file is not exported before its first save. It has revision
@@ -22,7 +23,8 @@ type CreateRequest struct {
 	Resumable bool
 	User      model.User
 	LastRead  LastRead
-	// RestoresDirectory says that Attributes are those of a former directory at Location, so root squashing keeps their owner.
+	// RestoresDirectory says that Attributes are those of a former directory at Location, so root squashing keeps their
+	// owner.
 	RestoresDirectory bool
 	// CallID, unless 0, identifies the request of an NFS host that has caused this one: see Inventory.AppliedCalls.
 	CallID uint64
@@ -91,18 +93,23 @@ type SaveRequest struct {
 	Withdraw bool
 	// IgnoresForwarding follows status.Stale. It keeps the conflict copy in File.Location.Directory if File was renamed.
 	IgnoresForwarding bool
-	// LacksDirectory says that File.Location.Directory is the mount's root, because the file's directory cannot be restored.
+	// LacksDirectory says that File.Location.Directory is the mount's root, because the file's directory cannot be
+	// restored.
 	LacksDirectory bool
 	// ClearsPrivileges says that a process without CAP_FSETID has changed the content. See model.ClearPrivileges.
 	ClearsPrivileges bool
-	// OpenLocation, if set, is the name that the handle opened. It had File while its Stat.SeparationCount was SeparationCount.
+	// OpenLocation, if set, is the name that the handle opened. It had File while its Stat.SeparationCount was
+	// SeparationCount.
 	OpenLocation    *model.Location
 	SeparationCount uint32
-	// RecordLockFiles lists the files on which the users of the handle hold an exclusive lock on a part, newest lock first.
+	// RecordLockFiles lists the files on which the users of the handle hold an exclusive lock on a part, newest lock
+	// first.
 	RecordLockFiles []model.InodeID
-	// OmitsEqualStores says that Writes has only the changed bytes of mapped pages. They merge only if model.Stat.SharesRecordLock.
+	// OmitsEqualStores says that Writes has only the changed bytes of mapped pages. They merge only if
+	// model.Stat.SharesRecordLock.
 	OmitsEqualStores bool
-	// BaseObject is sent with BaseSnapshot, and is a version that revision Base refers to, or nil. A conflict copy inherits its metadata.
+	// BaseObject is sent with BaseSnapshot, and is a version that revision Base refers to, or nil. A conflict copy
+	// inherits its metadata.
 	BaseObject *model.ObjectRef
 	// HasInexactBase says that the changes apply to other bytes than those of revision Base.
 	HasInexactBase bool
@@ -192,7 +199,8 @@ type SetAttributesRequest struct {
 	User       model.User
 	// RequiredOwner, if not 0, makes the request fail with status.PermissionDenied unless that user owns the file.
 	RequiredOwner model.User
-	// PathImportIndex, if set, changes no attribute. It is the LastRead.PathImportIndex of the path that a directory rename will give File.
+	// PathImportIndex, if set, changes no attribute. It is the LastRead.PathImportIndex of the path that a directory
+	// rename will give File.
 	PathImportIndex *uint64
 	// ClearsPrivileges replaces Attributes.Mode, which can be outdated, with model.ClearPrivileges of the current mode.
 	ClearsPrivileges bool

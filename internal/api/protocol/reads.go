@@ -11,7 +11,8 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple AcquireLeaseRequest Lease LeaseRequest LookupRequest LookupReply GetFileRequest FileReply
-//msgp:vartuple ReadDirectoryRequest DirectoryEntry ReadDirectoryReply ReadExtentRequest Bytes WriteChunkRequest PinChunksRequest
+//msgp:vartuple ReadDirectoryRequest DirectoryEntry ReadDirectoryReply ReadExtentRequest Bytes WriteChunkRequest
+//msgp:vartuple PinChunksRequest
 //msgp:replace statemachine.ShardID with:uint32
 
 // AcquireLeaseRequest asks for a new lease epoch.
@@ -81,7 +82,8 @@ type GetFileRequest struct {
 	Holder model.LeaseEpoch
 	// IncludesEntryChanges makes the times of a directory cover every change of its entries that preceded the call.
 	IncludesEntryChanges bool
-	// RemovedTail lets a recently unlinked file be answered with OutcomeUnlinked, its last revision, and one or more of its last extents.
+	// RemovedTail lets a recently unlinked file be answered with OutcomeUnlinked, its last revision, and one or more of
+	// its last extents.
 	RemovedTail bool
 }
 

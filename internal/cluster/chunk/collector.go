@@ -82,7 +82,9 @@ func (s *Store) collectGarbage(ctx context.Context) error {
 	for leader, refs := range s.beginCollection() {
 		shardID := refs[0].Shard
 		for batch := range slices.Chunk(refs, batchRefCount) {
-			_, callErr := chunkref.Collect.Call(ctx, leader, shardID, &chunkref.CollectRequest{Refs: batch, Barrier: barriers[shardID]})
+			_, callErr := chunkref.Collect.Call(ctx, leader, shardID, &chunkref.CollectRequest{
+				Refs: batch, Barrier: barriers[shardID],
+			})
 			if err = errors.Join(err, callErr); callErr == nil {
 				// Each Collect charges a held chunk one grace period, so the next one must wait that long.
 				_, _, _ = s.restartGracePeriods(&chunkref.HoldRequest{Held: batch})

@@ -14,7 +14,9 @@ func TestChunksAroundTheTransferSizeReadBack(t *testing.T) {
 	files, err := openFileStore(vfs.Default, t.TempDir())
 	require.NoError(t, err)
 	// With transferBytes-1, the checksums span two transfers.
-	for _, size := range []uint32{1, minDirectBytes + 1, transferBytes - 1, transferBytes, transferBytes + 1, chunkref.MaxSize} {
+	for _, size := range []uint32{
+		1, minDirectBytes + 1, transferBytes - 1, transferBytes, transferBytes + 1, chunkref.MaxSize,
+	} {
 		for _, bypassCache := range []bool{false, true} {
 			ref, data := chunkref.Ref{Shard: 1, Size: size}, make([]byte, size)
 			rand.Read(data)

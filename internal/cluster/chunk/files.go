@@ -32,8 +32,8 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // fileStore holds this node's copies, one file each, named SHARD/ID-SIZE.
 //
-// A file is the data followed by one CRC-32C for each block, and up to 4 KiB of padding. Each checksum also covers the chunk's
-// id and the block's index. A file gets its name only after it is durable, so it is never torn.
+// A file is the data followed by one CRC-32C for each block, and up to 4 KiB of padding. Each checksum also covers the
+// chunk's id and the block's index. A file gets its name only after it is durable, so it is never torn.
 type fileStore struct {
 	fs             vfs.FS
 	root           string

@@ -199,7 +199,9 @@ func (s *Store) hasIntactFile(ref chunkref.Ref) bool {
 
 // removeSurplusFiles removes those candidates that the leader has no record of and, on a former
 // replica, those that every current replica has.
-func (s *Store) removeSurplusFiles(ctx context.Context, topology *membership.Topology, shardID statemachine.ShardID, candidates refSet, isHolder bool) error {
+func (s *Store) removeSurplusFiles(
+	ctx context.Context, topology *membership.Topology, shardID statemachine.ShardID, candidates refSet, isHolder bool,
+) error {
 	for batch := range slices.Chunk(slices.Collect(maps.Keys(candidates)), batchRefCount) {
 		surplus, err := s.findCollected(ctx, shardID, batch)
 		if err == nil && !isHolder && topology.Shards[shardID].IsSettled() {
@@ -221,7 +223,9 @@ func (s *Store) removeSurplusFiles(ctx context.Context, topology *membership.Top
 	return nil
 }
 
-func (s *Store) findCollected(ctx context.Context, shardID statemachine.ShardID, refs []chunkref.Ref) ([]chunkref.Ref, error) {
+func (s *Store) findCollected(
+	ctx context.Context, shardID statemachine.ShardID, refs []chunkref.Ref,
+) ([]chunkref.Ref, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	collected, err := chunkref.FindCollected.Call(ctx, s.node, shardID, &chunkref.RefList{Refs: refs})
@@ -232,12 +236,15 @@ func (s *Store) findCollected(ctx context.Context, shardID statemachine.ShardID,
 }
 
 // findReplicated returns those refs that every replica of shardID has.
-func (s *Store) findReplicated(ctx context.Context, topology *membership.Topology, shardID statemachine.ShardID, refs []chunkref.Ref) ([]chunkref.Ref, error) {
+func (s *Store) findReplicated(
+	ctx context.Context, topology *membership.Topology, shardID statemachine.ShardID, refs []chunkref.Ref,
+) ([]chunkref.Ref, error) {
 	ctx, cancel := context.WithTimeout(ctx, remoteRequestTimeout)
 	defer cancel()
 	isMissing := refSet{}
 	for _, node := range topology.Shards[shardID].Replicas {
-		missing, err := membership.CallNode(ctx, s.node.Router(), node, findMissingMethod, &findMissingRequest{topology.Version, refs})
+		missing, err := membership.CallNode(ctx, s.node.Router(), node, findMissingMethod,
+			&findMissingRequest{topology.Version, refs})
 		if err != nil {
 			return nil, err
 		}
@@ -248,9 +255,12 @@ func (s *Store) findReplicated(ctx context.Context, topology *membership.Topolog
 	return slices.DeleteFunc(slices.Clone(refs), func(ref chunkref.Ref) bool { return isMissing[ref] }), nil
 }
 
-func (s *Store) serveFindMissing(_ context.Context, _ *rpc.Conn, request *findMissingRequest) (*chunkref.RefList, error) {
+func (s *Store) serveFindMissing(
+	_ context.Context, _ *rpc.Conn, request *findMissingRequest,
+) (*chunkref.RefList, error) {
 	if version := s.node.Router().Topology().Version; version != request.TopologyVersion {
-		return nil, status.Errorf(status.Stale, "node %d has topology version %d, not %d", s.node.ID(), version, request.TopologyVersion)
+		return nil, status.Errorf(status.Stale, "node %d has topology version %d, not %d", s.node.ID(), version,
+			request.TopologyVersion)
 	}
 	return &chunkref.RefList{Refs: slices.DeleteFunc(slices.Clone(request.Refs), s.hasIntactFile)}, nil
 }

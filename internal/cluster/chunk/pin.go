@@ -35,7 +35,9 @@ func (s *Store) Confirm(ctx context.Context, refs []chunkref.Ref) error {
 	return s.callLeaders(ctx, confirmMethod, chunkref.HoldRequest{Held: refs})
 }
 
-func (s *Store) callLeaders(ctx context.Context, method rpc.Method[chunkref.HoldRequest, wire.Empty], request chunkref.HoldRequest) error {
+func (s *Store) callLeaders(
+	ctx context.Context, method rpc.Method[chunkref.HoldRequest, wire.Empty], request chunkref.HoldRequest,
+) error {
 	byShard := map[statemachine.ShardID]chunkref.HoldRequest{}
 	for index, ref := range slices.Concat(request.Held, request.Released) {
 		if err := ref.Validate(s.node.ShardCount()); err != nil {

@@ -191,7 +191,8 @@ func (s *Store) serveLoad(_ context.Context, _ *rpc.Conn, request *loadRequest) 
 
 func (s *Store) validateRange(request *loadRequest) error {
 	if size := uint64(request.Ref.Size); request.Offset > size || request.Length > size-request.Offset {
-		return status.Errorf(status.InvalidArgument, "%d bytes at offset %d exceed the chunk's size %d", request.Length, request.Offset, size)
+		return status.Errorf(status.InvalidArgument, "%d bytes at offset %d exceed the chunk's size %d", request.Length,
+			request.Offset, size)
 	}
 	return request.Ref.Validate(s.node.ShardCount())
 }
@@ -207,7 +208,8 @@ func (s *Store) readLocal(request *loadRequest) ([]byte, error) {
 	case !errors.Is(err, fs.ErrNotExist):
 		if _, isKnown := s.damaged.LoadOrStore(request.Ref, true); !isKnown {
 			damagedChunks.Inc()
-			slog.Error("a chunk is damaged and will be fetched from another replica", "path", s.files.getPath(request.Ref), "error", err)
+			slog.Error("a chunk is damaged and will be fetched from another replica",
+				"path", s.files.getPath(request.Ref), "error", err)
 		}
 	}
 	return nil, status.Errorf(status.NotFound, "node %d has no intact copy of chunk %s", s.node.ID(), request.Ref.ID)

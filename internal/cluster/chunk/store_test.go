@@ -58,7 +58,9 @@ func startCluster(t *testing.T, replicaCount int) *testCluster {
 }
 
 // makeIdempotent returns a handler that runs apply once for each chunk, although commands can be repeated.
-func makeIdempotent(apply func(*statemachine.Txn, chunkref.Ref), tag byte) func(*statemachine.Txn, *chunkref.Ref) (*wire.Empty, error) {
+func makeIdempotent(
+	apply func(*statemachine.Txn, chunkref.Ref), tag byte,
+) func(*statemachine.Txn, *chunkref.Ref) (*wire.Empty, error) {
 	return func(txn *statemachine.Txn, ref *chunkref.Ref) (*wire.Empty, error) {
 		if key := append([]byte{0x2f, tag}, ref.ID[:]...); txn.Get(key) == nil {
 			txn.Set(key, []byte{1})
@@ -241,7 +243,9 @@ func TestDrainedNodeHandsOverItsOnlyCopies(t *testing.T) {
 	data := makeRandomBytes(1000)
 	ref := c.writeReferenced(1, data)
 	holder, _ := c.WaitForLeader(1)
-	_, err := membership.SetNodeState.Call(t.Context(), holder, statemachine.SystemShard, &membership.NodeStateRequest{ID: holder.ID(), State: membership.StateDraining})
+	_, err := membership.SetNodeState.Call(t.Context(), holder, statemachine.SystemShard, &membership.NodeStateRequest{
+		ID: holder.ID(), State: membership.StateDraining,
+	})
 	require.NoError(t, err)
 	c.waitUntil("the node is drained", func() bool { return holder.Router().Topology().GetMember(holder.ID()).IsDrained })
 	c.StopNode(holder.ID())

@@ -22,7 +22,9 @@ func (s *Store) Write(ctx context.Context, shardID statemachine.ShardID, data []
 }
 
 // WriteHeld is Write for a chunk on which holder has a hold.
-func (s *Store) WriteHeld(ctx context.Context, shardID statemachine.ShardID, data []byte, holder uint64) (chunkref.Ref, error) {
+func (s *Store) WriteHeld(
+	ctx context.Context, shardID statemachine.ShardID, data []byte, holder uint64,
+) (chunkref.Ref, error) {
 	ref := chunkref.Ref{Shard: shardID, Size: uint32(min(len(data), chunkref.MaxSize+1))}
 	if err := ref.Validate(s.node.ShardCount()); err != nil {
 		return chunkref.Ref{}, err
@@ -138,7 +140,8 @@ func (s *Store) replicate(ctx context.Context, request *storeRequest) (copyCount
 			} else {
 				copyCount++
 			}
-			if status.Is(result.err, status.NoSpace) && !write.hasQuorum(placement, func(state replicaState) bool { return state != replicaFull }) {
+			if status.Is(result.err, status.NoSpace) &&
+				!write.hasQuorum(placement, func(state replicaState) bool { return state != replicaFull }) {
 				cancel()
 				return 0, result.err
 			}
@@ -146,7 +149,8 @@ func (s *Store) replicate(ctx context.Context, request *storeRequest) (copyCount
 			placement = s.sendToReplicas(sendContext, write, request)
 		case <-ctx.Done():
 			cancel()
-			return 0, fmt.Errorf("%w: %w", ctx.Err(), status.Errorf(status.Unavailable, "no majority stored the chunk; last error: %v", lastErr))
+			return 0, fmt.Errorf("%w: %w", ctx.Err(),
+				status.Errorf(status.Unavailable, "no majority stored the chunk; last error: %v", lastErr))
 		}
 	}
 	s.finishInBackground(write, int64(len(request.Data)), cancel)

@@ -13,7 +13,8 @@ type record struct {
 	Holders        []uint64
 	// MissedPeriodCount counts the grace periods that have ended while the chunk had Holders.
 	MissedPeriodCount int
-	// IsWritten is set by the first hold after the creation. A write whose gateway crashed leaves a held record without it.
+	// IsWritten is set by the first hold after the creation. A write whose gateway crashed leaves a held record without
+	// it.
 	IsWritten bool
 }
 

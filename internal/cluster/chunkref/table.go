@@ -74,7 +74,8 @@ func CheckRecord(reader kv.Reader, ref Ref) error {
 // Validate returns status.InvalidArgument if the shard or the size of ref is out of range.
 func (ref Ref) Validate(shardCount int) error {
 	if ref.Shard < 1 || int(ref.Shard) > shardCount || ref.Size < 1 || ref.Size > MaxSize {
-		return status.Errorf(status.InvalidArgument, "chunk has shard %d and size %d, expected shard 1 to %d and size 1 to %d",
+		return status.Errorf(status.InvalidArgument,
+			"chunk has shard %d and size %d, expected shard 1 to %d and size 1 to %d",
 			ref.Shard, ref.Size, shardCount, MaxSize)
 	}
 	return nil
@@ -112,7 +113,9 @@ type Usage struct {
 func Scan(view *statemachine.View, start ID, visit func(Ref, Usage) bool) {
 	view.Scan(makeRecordKey(start), []byte{tableRecords + 1}, func(key, value []byte) bool {
 		stored := kv.DecodeRecord[record](value)
-		return visit(Ref{view.Shard, ID(key[1:]), stored.Size}, Usage{stored.ReferenceCount, stored.IsWritten && stored.isHeld()})
+		return visit(Ref{view.Shard, ID(key[1:]), stored.Size}, Usage{
+			stored.ReferenceCount, stored.IsWritten && stored.isHeld(),
+		})
 	})
 }
 
@@ -137,7 +140,8 @@ func collectRecords(txn *statemachine.Txn, request *CollectRequest) (*wire.Empty
 	for _, sent := range request.Barrier {
 		received := kv.GetUint64(txn, kv.MakeKey(tableRetainsReceived, uint64(sent.Source)))
 		if sent.Target == txn.Shard && received < sent.Count {
-			return nil, status.Errorf(status.Stale, "%d retain messages from shard %d are undelivered", sent.Count-received, sent.Source)
+			return nil, status.Errorf(status.Stale, "%d retain messages from shard %d are undelivered",
+				sent.Count-received, sent.Source)
 		}
 	}
 	for _, ref := range request.Refs {

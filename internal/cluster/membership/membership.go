@@ -31,7 +31,9 @@ var (
 
 // Register adds the membership operations to registry.
 func Register(registry *statemachine.Registry) {
-	ReadTopology.Handle(registry, func(view *statemachine.View, _ *wire.Empty) (*Topology, error) { return LoadTopology(view), nil })
+	ReadTopology.Handle(registry, func(view *statemachine.View, _ *wire.Empty) (*Topology, error) {
+		return LoadTopology(view), nil
+	})
 	ReplaceTopology.Handle(registry, replaceTopology)
 	ForceTopology.Handle(registry, forceTopology)
 	RegisterNode.Handle(registry, func(txn *statemachine.Txn, member *Member) (*Topology, error) {
@@ -76,7 +78,9 @@ func storeTopology(txn *statemachine.Txn, topology *Topology) {
 	txn.Emit(topology)
 }
 
-func newUpdateHandler[Request any](update func(*Topology, *Request) error) func(*statemachine.Txn, *Request) (*Topology, error) {
+func newUpdateHandler[Request any](
+	update func(*Topology, *Request) error,
+) func(*statemachine.Txn, *Request) (*Topology, error) {
 	return func(txn *statemachine.Txn, request *Request) (*Topology, error) {
 		return UpdateTopology(txn, func(topology *Topology) error { return update(topology, request) })
 	}
@@ -140,7 +144,8 @@ func (t *Topology) SetNodeState(request *NodeStateRequest) error {
 
 func setReplicaCount(topology *Topology, request *ReplicaCountRequest) error {
 	if request.ReplicaCount < 1 || request.ReplicaCount > MaxReplicaCount {
-		return status.Errorf(status.InvalidArgument, "replica count %d is not between 1 and %d", request.ReplicaCount, MaxReplicaCount)
+		return status.Errorf(status.InvalidArgument, "replica count %d is not between 1 and %d", request.ReplicaCount,
+			MaxReplicaCount)
 	}
 	topology.ReplicaCount = request.ReplicaCount
 	return nil

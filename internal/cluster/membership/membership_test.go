@@ -36,7 +36,9 @@ func foundCluster(t *testing.T) systemShard {
 }
 
 // runCommand returns the stored Topology, and requires that a failed command has not changed it.
-func runCommand[Request any](shard systemShard, expected status.Code, command statemachine.Command[Request, Topology], request *Request) *Topology {
+func runCommand[Request any](
+	shard systemShard, expected status.Code, command statemachine.Command[Request, Topology], request *Request,
+) *Topology {
 	shard.t.Helper()
 	before := LoadTopology(shard.States[statemachine.SystemShard])
 	_, err := command.Call(shard.t.Context(), shard, statemachine.SystemShard, request)
@@ -92,8 +94,10 @@ func TestRevocationRefusesACertificateOrItsIssuer(t *testing.T) {
 		topology.AddRevocation(Revocation{Serial: serial})
 	}
 	require.Len(t, topology.Revocations, 2)
-	require.Equal(t, status.PermissionDenied, status.GetCode(topology.AuthorizePeer(pki.Identity{Serial: "a", Issuer: "d"})))
-	require.Equal(t, status.PermissionDenied, status.GetCode(topology.AuthorizePeer(pki.Identity{Serial: "b", Issuer: "c"})))
+	require.Equal(t, status.PermissionDenied,
+		status.GetCode(topology.AuthorizePeer(pki.Identity{Serial: "a", Issuer: "d"})))
+	require.Equal(t, status.PermissionDenied,
+		status.GetCode(topology.AuthorizePeer(pki.Identity{Serial: "b", Issuer: "c"})))
 	require.NoError(t, topology.AuthorizePeer(pki.Identity{Serial: "b", Issuer: "d"}))
 }
 

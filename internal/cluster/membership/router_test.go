@@ -45,7 +45,8 @@ func startMockCluster(t *testing.T) *mockCluster {
 		member.Address = listener.Addr().String()
 		server := &rpc.Server{TLS: issueCredentials(pki.RoleNode, member.ID).ServerConfig(), Mux: rpc.NewMux()}
 		c.muxes = append(c.muxes, server.Mux)
-		rpc.Handle(server.Mux, FetchTopology, pki.RoleAdmin, func(context.Context, *rpc.Conn, *TopologyRequest) (*Topology, error) { return topology, nil })
+		rpc.Handle(server.Mux, FetchTopology, pki.RoleAdmin,
+			func(context.Context, *rpc.Conn, *TopologyRequest) (*Topology, error) { return topology, nil })
 		rpc.Handle(server.Mux, identifyLeader, pki.RoleAdmin, func(context.Context, *rpc.Conn, *wire.Empty) (*Member, error) {
 			if leader := c.leader.Load(); leader != member.ID {
 				return nil, &status.Error{Code: status.NotLeader, Detail: leader}

@@ -23,7 +23,9 @@ var FetchLeaders = rpc.NewMethod[wire.Empty, LeaderHints](790, "cluster.fetch_le
 // isSilent holds. Silence alone can be load, and calls that are abandoned and repeated would add to it.
 func (r *Router) awaitReplacement(address string, isSilent func() bool) bool {
 	topology := r.Topology()
-	index := slices.IndexFunc(topology.Members, func(member Member) bool { return member.Address == address && member.State != StateRemoved })
+	index := slices.IndexFunc(topology.Members, func(member Member) bool {
+		return member.Address == address && member.State != StateRemoved
+	})
 	if index < 0 {
 		return false
 	}

@@ -118,7 +118,9 @@ func (t *Topology) IsRevoked(serial string) bool {
 }
 
 func (t *Topology) findRevocation(serial string) (int, bool) {
-	return slices.BinarySearchFunc(t.Revocations, serial, func(entry Revocation, serial string) int { return cmp.Compare(entry.Serial, serial) })
+	return slices.BinarySearchFunc(t.Revocations, serial, func(entry Revocation, serial string) int {
+		return cmp.Compare(entry.Serial, serial)
+	})
 }
 
 // AuthorizePeer returns status.Fenced for a removed node and status.PermissionDenied for a revoked

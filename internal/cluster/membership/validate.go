@@ -19,7 +19,8 @@ func (m *Member) Validate(int) error {
 // Validate implements statemachine.Validator. It checks what routers and the controller index by.
 func (t *Topology) Validate(shardCount int) error {
 	if t.ShardCount() != shardCount || t.ReplicaCount < 1 || t.ReplicaCount > MaxReplicaCount {
-		return status.Errorf(status.InvalidArgument, "the topology has %d shards and replica count %d, expected %d shards and 1 to %d",
+		return status.Errorf(status.InvalidArgument,
+			"the topology has %d shards and replica count %d, expected %d shards and 1 to %d",
 			t.ShardCount(), t.ReplicaCount, shardCount, MaxReplicaCount)
 	}
 	for index, member := range t.Members {
@@ -32,8 +33,10 @@ func (t *Topology) Validate(shardCount int) error {
 	}
 	isUnknown := func(id NodeID) bool { return t.GetMember(id) == nil }
 	for shard, placement := range t.Shards {
-		if len(placement.Replicas) == 0 || isUnknown(placement.Leader) || slices.ContainsFunc(placement.ListHolders(), isUnknown) {
-			return status.Errorf(status.InvalidArgument, "placement %+v of shard %d has no replica or names an unknown node", placement, shard)
+		if len(placement.Replicas) == 0 || isUnknown(placement.Leader) ||
+			slices.ContainsFunc(placement.ListHolders(), isUnknown) {
+			return status.Errorf(status.InvalidArgument, "placement %+v of shard %d has no replica or names an unknown node",
+				placement, shard)
 		}
 	}
 	return nil

@@ -53,7 +53,9 @@ func (t *Topology) FindCriticalZones() []string {
 		for _, id := range shard.Voters {
 			voterCounts[t.GetMember(id).Zone]++
 		}
-		zones := slices.SortedFunc(maps.Keys(voterCounts), func(a, b string) int { return cmp.Or(voterCounts[b]-voterCounts[a], cmp.Compare(a, b)) })
+		zones := slices.SortedFunc(maps.Keys(voterCounts), func(a, b string) int {
+			return cmp.Or(voterCounts[b]-voterCounts[a], cmp.Compare(a, b))
+		})
 		lostCount := 0
 		for index, zone := range zones[:min(tolerableCount, len(zones))] {
 			if lostCount += voterCounts[zone]; 2*lostCount >= len(shard.Voters) {

@@ -46,8 +46,13 @@ type observation struct {
 
 // RunController maintains the Topology until ctx ends. leader is the leader of the system shard. A
 // node's replicas are rebuilt elsewhere once it has been down for repairDelay.
-func RunController(ctx context.Context, leader statemachine.Caller, router *membership.Router, repairDelay time.Duration) {
-	c := &controller{router: router, repairDelay: repairDelay, slowNodes: slowNodeDetector{}, observations: map[membership.NodeID]observation{}}
+func RunController(
+	ctx context.Context, leader statemachine.Caller, router *membership.Router, repairDelay time.Duration,
+) {
+	c := &controller{
+		router: router, repairDelay: repairDelay, slowNodes: slowNodeDetector{},
+		observations: map[membership.NodeID]observation{},
+	}
 	for loadOrFoundTopology(ctx, leader, router) != nil {
 		if clock.Sleep(ctx, planInterval) != nil {
 			return
@@ -97,7 +102,8 @@ func logMemberChanges(previous, current *membership.Topology) {
 	for _, member := range current.Members {
 		if before := previous.GetMember(member.ID); before != nil && *before != member {
 			slog.Info("node health changed", "node", member.ID, "down", member.IsDown, "lost", member.IsLost,
-				"impaired", member.IsImpaired, "cut_link", member.HasCutLink, "degraded", member.IsDegraded, "slow", member.IsSlow, "drained", member.IsDrained)
+				"impaired", member.IsImpaired, "cut_link", member.HasCutLink, "degraded", member.IsDegraded, "slow", member.IsSlow,
+				"drained", member.IsDrained)
 		}
 	}
 }
@@ -168,7 +174,10 @@ func (c *controller) applyObservations(topology *membership.Topology) {
 		}
 		observed := c.observations[member.ID]
 		if report := observed.report; report != nil {
-			member.IsDown, member.IsLost, member.IsImpaired, member.IsDegraded = false, false, report.IsImpaired, report.IsDegraded
+			member.IsDown = false
+			member.IsLost = false
+			member.IsImpaired = report.IsImpaired
+			member.IsDegraded = report.IsDegraded
 			member.HasCutLink, member.IsDiskFull = false, report.IsDiskFull
 			if member.State == membership.StateDraining && report.TopologyVersion == topology.Version {
 				member.IsDrained = report.UndrainedCount == 0 && topology.CountReplicas(member.ID) == 0

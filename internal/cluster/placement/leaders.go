@@ -14,7 +14,9 @@ func balanceLeaders(topology *membership.Topology) {
 		shard := &topology.Shards[index]
 		if eligible := listEligibleLeaders(topology, shard); len(eligible) > 0 && !slices.Contains(eligible, shard.Leader) {
 			led := groupByLeader(topology)
-			shard.Leader = slices.MinFunc(eligible, func(a, b membership.NodeID) int { return sumWeights(led[a]) - sumWeights(led[b]) })
+			shard.Leader = slices.MinFunc(eligible, func(a, b membership.NodeID) int {
+				return sumWeights(led[a]) - sumWeights(led[b])
+			})
 		}
 	}
 	for shiftLeadership(topology) || moveHeavyShard(topology) {

@@ -29,7 +29,9 @@ func NewLayout(members []membership.Member, shardCount, replicaCount int) *membe
 		}
 		leader := replicas[0]
 		slices.Sort(replicas)
-		layout.Shards = append(layout.Shards, membership.Placement{Replicas: replicas, Voters: slices.Clone(replicas), Leader: leader})
+		layout.Shards = append(layout.Shards, membership.Placement{
+			Replicas: replicas, Voters: slices.Clone(replicas), Leader: leader,
+		})
 	}
 	return layout
 }
@@ -172,7 +174,8 @@ func (p *planner) repairShard(shard *membership.Placement, targetCount int) {
 	}
 	for _, id := range slices.Clone(shard.Replicas) {
 		// The leader would wait for this replica to catch up before it removes another.
-		if p.getUrgency(id) == urgencyLost && !slices.Contains(shard.Voters, id) && len(shard.Replicas) > 1 && p.hasLostDrainingVoter(shard) {
+		if p.getUrgency(id) == urgencyLost && !slices.Contains(shard.Voters, id) && len(shard.Replicas) > 1 &&
+			p.hasLostDrainingVoter(shard) {
 			p.removeReplica(shard, id)
 		}
 	}
@@ -191,7 +194,9 @@ func (p *planner) repairShard(shard *membership.Placement, targetCount int) {
 }
 
 func (p *planner) hasLostDrainingVoter(shard *membership.Placement) bool {
-	return slices.ContainsFunc(shard.Voters, func(id membership.NodeID) bool { return p.getUrgency(id) == urgencyLostAndDraining })
+	return slices.ContainsFunc(shard.Voters, func(id membership.NodeID) bool {
+		return p.getUrgency(id) == urgencyLostAndDraining
+	})
 }
 
 func (p *planner) areAllUp(shard *membership.Placement) bool {
@@ -209,7 +214,9 @@ func (p *planner) spreadOverZones(shard *membership.Placement) {
 // migrateFromBusiestNode makes one migration that narrows a difference in replica counts without worsening
 // the spread over zones, so moves cannot cycle. It reports whether one exists.
 func (p *planner) migrateFromBusiestNode() bool {
-	sources := slices.SortedStableFunc(slices.Values(p.candidates), func(a, b membership.NodeID) int { return p.replicaCounts[b] - p.replicaCounts[a] })
+	sources := slices.SortedStableFunc(slices.Values(p.candidates), func(a, b membership.NodeID) int {
+		return p.replicaCounts[b] - p.replicaCounts[a]
+	})
 	for _, source := range sources {
 		if p.replicaCounts[source] <= p.replicaCounts[sources[len(sources)-1]]+1 {
 			break
@@ -217,7 +224,9 @@ func (p *planner) migrateFromBusiestNode() bool {
 		for index := range p.topology.Shards {
 			shard := &p.topology.Shards[index]
 			if slices.Contains(shard.Replicas, source) &&
-				p.tryMigration(shard, source, func(destination membership.NodeID) bool { return p.compareLoad(shard, destination, source) < 0 }) {
+				p.tryMigration(shard, source, func(destination membership.NodeID) bool {
+					return p.compareLoad(shard, destination, source) < 0
+				}) {
 				return true
 			}
 		}
@@ -227,7 +236,9 @@ func (p *planner) migrateFromBusiestNode() bool {
 
 // tryMigration migrates the replica on source to the best destination, if shard is healthy and isGain, which
 // sees shard without that replica, accepts the destination.
-func (p *planner) tryMigration(shard *membership.Placement, source membership.NodeID, isGain func(destination membership.NodeID) bool) bool {
+func (p *planner) tryMigration(
+	shard *membership.Placement, source membership.NodeID, isGain func(destination membership.NodeID) bool,
+) bool {
 	if !shard.IsSettled() || !p.areAllUp(shard) {
 		return false
 	}

@@ -15,7 +15,9 @@ import (
 func newTopology(nodeCount, zoneCount, shardCount int) *membership.Topology {
 	var members []membership.Member
 	for index := range nodeCount {
-		members = append(members, membership.Member{ID: membership.NodeID(index + 1), Zone: fmt.Sprint(index * zoneCount / nodeCount)})
+		members = append(members, membership.Member{
+			ID: membership.NodeID(index + 1), Zone: fmt.Sprint(index * zoneCount / nodeCount),
+		})
 	}
 	return NewLayout(members, shardCount, 5)
 }
@@ -125,7 +127,9 @@ func TestMinorityOfZonesHoldsNoQuorum(t *testing.T) {
 }
 
 func countZoneMembers(topology *membership.Topology, zone string) int {
-	return countMatches(topology.ListNodes(), func(id membership.NodeID) bool { return topology.GetMember(id).Zone == zone })
+	return countMatches(topology.ListNodes(), func(id membership.NodeID) bool {
+		return topology.GetMember(id).Zone == zone
+	})
 }
 
 func TestDownNodeKeepsReplicasUntilItIsLost(t *testing.T) {

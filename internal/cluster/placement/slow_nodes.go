@@ -33,7 +33,9 @@ type slowNodeState struct {
 
 // markMembers updates Member.IsSlow. A slow node sees all its peers as slow, so the latency of a
 // node is the median of what its peers observe. The nodes in slowDisks are outliers at any latency.
-func (d slowNodeDetector) markMembers(topology *membership.Topology, observed []PeerLatency, now time.Duration, slowDisks ...membership.NodeID) {
+func (d slowNodeDetector) markMembers(
+	topology *membership.Topology, observed []PeerLatency, now time.Duration, slowDisks ...membership.NodeID,
+) {
 	samples := map[membership.NodeID][]time.Duration{}
 	for _, latency := range observed {
 		samples[latency.Node] = append(samples[latency.Node], latency.RoundTrip)
@@ -62,7 +64,8 @@ func (d slowNodeDetector) markMembers(topology *membership.Topology, observed []
 			member.IsSlow, state.isPending, state.recoveryTime = false, false, now
 		case canAddSlowNode(topology):
 			member.IsSlow, state.isPending = true, false
-			if state.relapseCount = min(state.relapseCount+1, maxRelapseCount); state.recoveryTime == 0 || now-state.recoveryTime > relapseWindow {
+			if state.relapseCount = min(state.relapseCount+1, maxRelapseCount); state.recoveryTime == 0 ||
+				now-state.recoveryTime > relapseWindow {
 				state.relapseCount = 0
 			}
 			if slices.Contains(slowDisks, member.ID) { // The node reports its disk only after a relapse.
@@ -76,7 +79,9 @@ func (d slowNodeDetector) markMembers(topology *membership.Topology, observed []
 func canAddSlowNode(topology *membership.Topology) bool {
 	nodes := topology.ListNodes()
 	maxCount := max(1, len(nodes)/nodesPerSlowNode)
-	return len(slices.DeleteFunc(nodes, func(id membership.NodeID) bool { return !topology.GetMember(id).IsSlow })) < maxCount
+	return len(slices.DeleteFunc(nodes, func(id membership.NodeID) bool {
+		return !topology.GetMember(id).IsSlow
+	})) < maxCount
 }
 
 // findLowerMedian sorts values. It returns 0 if there are none.

@@ -15,7 +15,9 @@ func TestOnlyPersistentOutlierLosesItsLeadership(t *testing.T) {
 	// observeFor returns the slow nodes after links with node 2 have had outlier as their round trip.
 	observeFor := func(duration, normal, outlier time.Duration) (slow []membership.NodeID) {
 		for end := now + duration; now <= end; now += planInterval {
-			detector.markMembers(topology, []PeerLatency{{1, normal}, {1, outlier}, {2, outlier}, {2, outlier}, {3, normal}, {3, outlier}}, now)
+			detector.markMembers(topology, []PeerLatency{
+				{1, normal}, {1, outlier}, {2, outlier}, {2, outlier}, {3, normal}, {3, outlier},
+			}, now)
 		}
 		Plan(topology)
 		for _, member := range topology.Members {
@@ -44,7 +46,8 @@ func TestOnlyPersistentOutlierLosesItsLeadership(t *testing.T) {
 }
 
 func TestOnlyOneOfFiveNodesIsMarkedSlow(t *testing.T) {
-	topology, detector := NewLayout([]membership.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}, 12, 3), slowNodeDetector{}
+	topology := NewLayout([]membership.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}, 12, 3)
+	detector := slowNodeDetector{}
 	for _, now := range []time.Duration{0, slowDelay} {
 		detector.markMembers(topology, []PeerLatency{{1, time.Second}, {2, time.Second}, {3, 1}, {4, 1}, {5, 1}}, now)
 	}

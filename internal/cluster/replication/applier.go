@@ -102,7 +102,9 @@ func (r *replica) acknowledgeApplied(index uint64, responses []*raftpb.Message) 
 
 func (r *replica) dispatchEntry(entry *raftpb.Entry) {
 	r.dispatchedIndex = entry.GetIndex()
-	task := applyTask{term: entry.GetTerm(), index: entry.GetIndex(), byteCount: int64(taskOverheadBytes + len(entry.Data))}
+	task := applyTask{
+		term: entry.GetTerm(), index: entry.GetIndex(), byteCount: int64(taskOverheadBytes + len(entry.Data)),
+	}
 	current := r.leadership
 	isOwnEntry := current != nil && current.term == task.term
 	switch {

@@ -162,7 +162,10 @@ func BenchmarkRestart(b *testing.B) {
 	c, directory := newCluster(b, 1, 1, benchmarkGroupCount), b.TempDir()
 	openRuntime := func() *Runtime {
 		machine := &journalMachine{t: b}
-		runtime, err := Open(Config{NodeID: 1, Directory: directory, FS: vfs.Default, CacheBytes: 256 << 20, StateMachine: fillMachine{insertMachine{machine}}})
+		runtime, err := Open(Config{
+			NodeID: 1, Directory: directory, FS: vfs.Default, CacheBytes: 256 << 20,
+			StateMachine: fillMachine{insertMachine{machine}},
+		})
 		require.NoError(b, err)
 		c.nodes[1].running.Store(&runningNode{runtime, machine})
 		require.NoError(b, runtime.Bootstrap(b.Context(), c.layout))

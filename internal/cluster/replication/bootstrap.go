@@ -53,7 +53,8 @@ func (rt *Runtime) tickFounding() {
 			}
 		}
 	}
-	if slices.Min(slices.Collect(maps.Keys(disks))) != rt.config.NodeID || slices.Contains(slices.Collect(maps.Values(disks)), 0) {
+	if slices.Min(slices.Collect(maps.Keys(disks))) != rt.config.NodeID ||
+		slices.Contains(slices.Collect(maps.Values(disks)), 0) {
 		return
 	}
 	record := &founding{ClusterID: newRandomID()}

@@ -71,7 +71,8 @@ func (rt *Runtime) tickCheckpoint() {
 // that has lost its leader would otherwise retain every segment that the other groups write.
 // The log removes the old segments only once the copies are durable.
 func (r *replica) relocateUncommitted(segment uint32) {
-	if r.stopped || r.checkpointIndex != r.hardState.Commit || r.hasApplyBacklog() || r.log.getSegmentAfter(r.checkpointIndex) >= segment ||
+	if r.stopped || r.checkpointIndex != r.hardState.Commit || r.hasApplyBacklog() ||
+		r.log.getSegmentAfter(r.checkpointIndex) >= segment ||
 		r.runtime.storage.log.GetOpenBytes() > maxOpenBatchBytes {
 		return
 	}

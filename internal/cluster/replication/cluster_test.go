@@ -98,7 +98,9 @@ type testCluster struct {
 
 // newCluster assigns groupCount groups to nodes 1 to founderCount. Node 1 leads group 0, and so on.
 func newCluster(t testing.TB, nodeCount, founderCount, groupCount int) *testCluster {
-	c := &testCluster{t: t, nodes: map[NodeID]*testNode{}, layout: map[GroupID][]NodeID{}, history: map[GroupID]*groupHistory{}}
+	c := &testCluster{
+		t: t, nodes: map[NodeID]*testNode{}, layout: map[GroupID][]NodeID{}, history: map[GroupID]*groupHistory{},
+	}
 	for group := range GroupID(groupCount) {
 		c.history[group] = &groupHistory{acknowledged: map[uint64]uint64{}}
 		for offset := range founderCount {

@@ -10,7 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// corruptFiles inverts one byte of each file in directory whose name contains pattern. A negative offset counts from the end.
+// corruptFiles inverts one byte of each file in directory whose name contains pattern. A negative offset counts from
+// the end.
 func corruptFiles(t testing.TB, fs vfs.FS, directory, pattern string, offset int64) {
 	names, err := fs.List(directory)
 	require.NoError(t, err)

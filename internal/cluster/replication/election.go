@@ -91,7 +91,8 @@ func (r *replica) tickFollower() {
 	r.queryPositions()
 	if r.support.isActive() {
 		// Support follows the leader's node, so it would outlast a replica that was deleted while it led.
-		if r.support.incarnation != r.support.peer.incarnation || r.findRemote(r.support.leader) == nil || runtime.tickCount%leaderCheckTicks == 0 {
+		if r.support.incarnation != r.support.peer.incarnation || r.findRemote(r.support.leader) == nil ||
+			runtime.tickCount%leaderCheckTicks == 0 {
 			r.checkLeader()
 		}
 	}
@@ -178,7 +179,8 @@ func (r *replica) postponeElection(delay time.Duration) {
 	r.electionTime = max(r.electionTime, r.runtime.now+delay+rand.N(delay))
 }
 
-// releaseFollowers ends the promises made to this replica up to term. It also asks whether this replica is still a member.
+// releaseFollowers ends the promises made to this replica up to term. It also asks whether this replica is still a
+// member.
 func (r *replica) releaseFollowers(term uint64) {
 	for _, remote := range r.remotes {
 		r.runtime.sendControl(r.group, msgNotLeader, r.id, remote.ID, term)

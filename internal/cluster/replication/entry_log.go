@@ -100,7 +100,9 @@ func (l *entryLog) getSegmentAfter(index uint64) uint32 {
 }
 
 func (l *entryLog) discardSegmentsBefore(segment uint32) {
-	if count := sort.Search(len(l.slots), func(index int) bool { return l.slots[index].location.Segment >= segment }); count > 0 {
+	if count := sort.Search(len(l.slots), func(index int) bool {
+		return l.slots[index].location.Segment >= segment
+	}); count > 0 {
 		l.discardThrough(l.baseIndex + uint64(count))
 	}
 }
@@ -114,7 +116,9 @@ func (l *entryLog) discardThrough(index uint64) {
 // InitialState implements raft.Storage.
 func (l *entryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := l.replica.hardState
-	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, l.replica.membership.getConfState(), nil
+	return &raftpb.HardState{
+		Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit,
+	}, l.replica.membership.getConfState(), nil
 }
 
 func readEntry(reader *wal.Reader, location wal.Location) (*raftpb.Entry, error) {

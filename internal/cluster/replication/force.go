@@ -111,7 +111,9 @@ func (r *replica) makeForcedChange() *raftpb.Entry {
 		return r.makeChangeEntry(r.membership.makeJointExit())
 	}
 	node := r.runtime.config.NodeID
-	next := membership{Target: []NodeID{node}, Members: []member{{ID: r.id, Disk: r.disk}}, LastSerial: r.membership.LastSerial + forcedGap}
+	next := membership{
+		Target: []NodeID{node}, Members: []member{{ID: r.id, Disk: r.disk}}, LastSerial: r.membership.LastSerial + forcedGap,
+	}
 	change, remaining := &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &r.id}, r.remotes
 	if self := r.membership.findNode(node); self != nil && !self.IsLearner {
 		if len(remaining) == 0 || r.leadership != nil {
@@ -135,7 +137,8 @@ func (r *replica) makeChangeEntry(change raftpb.ConfChangeI) *raftpb.Entry {
 func (rt *Runtime) getOrCreateReplica(group GroupID) (*replica, error) {
 	r := rt.getReplicas()[group]
 	if rt.busy[group] || rt.founding == nil || rt.retired[group] != nil {
-		return nil, status.Errorf(status.Unavailable, "node %d cannot hold a replica of group %d now", rt.config.NodeID, group)
+		return nil, status.Errorf(status.Unavailable, "node %d cannot hold a replica of group %d now",
+			rt.config.NodeID, group)
 	}
 	if r != nil {
 		return r, nil

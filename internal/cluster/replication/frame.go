@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A frame is: length u32 | send time u64 | echo u64 | support epoch u64 | log sequence u64 | latency echo u64 | flags u8 | messages.
-// Messages consist of varints. The codec is specific to this package because protobuf allocates
+// A frame is: length u32 | send time u64 | echo u64 | support epoch u64 | log sequence u64 | latency echo u64 |
+// flags u8 | messages. Messages consist of varints. The codec is specific to this package because protobuf allocates
 // once for each field of a Raft message.
 const (
 	lengthBytes      = 4
@@ -42,7 +42,9 @@ type groupMessage struct {
 // encodeInto fills the first frameHeaderBytes of a complete frame.
 func (rt frameHeader) encodeInto(frame []byte) {
 	header := binary.LittleEndian.AppendUint32(frame[:0], uint32(len(frame)-lengthBytes))
-	for _, field := range [...]uint64{uint64(rt.sendTime), uint64(rt.echo), rt.supportEpoch, rt.logSequence, uint64(rt.latencyEcho)} {
+	for _, field := range [...]uint64{
+		uint64(rt.sendTime), uint64(rt.echo), rt.supportEpoch, rt.logSequence, uint64(rt.latencyEcho),
+	} {
 		header = binary.LittleEndian.AppendUint64(header, field)
 	}
 	frame[len(header)] = rt.flags
@@ -54,7 +56,8 @@ func appendMessage(frame []byte, group GroupID, message *raftpb.Message) []byte 
 		kind |= 1
 	}
 	for _, field := range [...]uint64{
-		uint64(group), kind, getSerial(message.GetFrom()), getSerial(message.GetTo()), message.GetTerm(), message.GetLogTerm(),
+		uint64(group), kind, getSerial(message.GetFrom()), getSerial(message.GetTo()), message.GetTerm(),
+		message.GetLogTerm(),
 		message.GetIndex(), message.GetCommit(), message.GetRejectHint(), uint64(len(message.Entries)),
 	} {
 		frame = binary.AppendUvarint(frame, field)
@@ -128,7 +131,8 @@ func (d *frameDecoder) readMessage(sender, receiver NodeID) groupMessage {
 	group, kind := GroupID(d.readNumber()), d.readNumber()
 	m.kind, m.reject = raftpb.MessageType(kind>>1), kind&1 != 0
 	m.from, m.to = makeReplicaID(d.readNumber(), sender), makeReplicaID(d.readNumber(), receiver)
-	m.term, m.logTerm, m.index, m.commit, m.rejectHint = d.readNumber(), d.readNumber(), d.readNumber(), d.readNumber(), d.readNumber()
+	m.term, m.logTerm, m.index, m.commit, m.rejectHint = d.readNumber(), d.readNumber(), d.readNumber(), d.readNumber(),
+		d.readNumber()
 	entryCount := d.readNumber()
 	m.message = raftpb.Message{
 		Type: &m.kind, From: &m.from, To: &m.to, Term: &m.term, LogTerm: &m.logTerm, Index: &m.index,

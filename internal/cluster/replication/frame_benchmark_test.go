@@ -12,7 +12,8 @@ import (
 func BenchmarkCodec(b *testing.B) {
 	number := uint64(100_000)
 	message := &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: &number, To: &number, Term: &number, LogTerm: &number, Index: &number, Commit: &number,
+		Type: raftpb.MsgApp.Enum(), From: &number, To: &number, Term: &number, LogTerm: &number, Index: &number,
+		Commit:  &number,
 		Entries: []*raftpb.Entry{newEntry(number+1, number, raftpb.EntryNormal, make([]byte, 200))},
 	}
 	buffer := make([]byte, frameHeaderBytes, 1024)

@@ -12,9 +12,12 @@ func encodeSampleFrame() (frameHeader, *raftpb.Message, []byte) {
 	header := frameHeader{sendTime: 1, echo: 2, supportEpoch: 3, logSequence: 4, flags: flagSlowDisk}
 	message := &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(makeReplicaID(5, 1)), To: new(makeReplicaID(6, 2)), Term: new(uint64(7)),
-		LogTerm: new(uint64(6)), Index: new(uint64(1 << 40)), Commit: new(uint64(9)), Reject: new(true), RejectHint: new(uint64(8)),
-		Context: []byte("context"),
-		Entries: []*raftpb.Entry{newEntry(1<<40+1, 6, raftpb.EntryNormal, nil), newEntry(1<<40+2, 7, raftpb.EntryConfChange, []byte("data"))},
+		LogTerm: new(uint64(6)), Index: new(uint64(1 << 40)), Commit: new(uint64(9)), Reject: new(true),
+		RejectHint: new(uint64(8)),
+		Context:    []byte("context"),
+		Entries: []*raftpb.Entry{
+			newEntry(1<<40+1, 6, raftpb.EntryNormal, nil), newEntry(1<<40+2, 7, raftpb.EntryConfChange, []byte("data")),
+		},
 	}
 	frame := appendMessage(make([]byte, frameHeaderBytes), 300, message)
 	header.encodeInto(frame)
@@ -46,7 +49,8 @@ func FuzzDecodeFrame(f *testing.F) {
 			return
 		}
 		for _, expected := range messages {
-			_, actual, err := decodeFrame(appendMessage(make([]byte, frameHeaderBytes-lengthBytes), expected.group, expected.message), 1, 2)
+			_, actual, err := decodeFrame(appendMessage(make([]byte, frameHeaderBytes-lengthBytes), expected.group,
+				expected.message), 1, 2)
 			require.NoError(t, err)
 			require.True(t, proto.Equal(expected.message, actual[0].message))
 		}

@@ -44,7 +44,8 @@ func (m membership) makeJointEntry(incoming, outgoing uint64) *raftpb.ConfChange
 	return &raftpb.ConfChangeV2{
 		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(),
 		Changes: []*raftpb.ConfChangeSingle{
-			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &incoming}, {Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &outgoing},
+			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &incoming},
+			{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &outgoing},
 		},
 		Context: wire.Encode(&m),
 	}

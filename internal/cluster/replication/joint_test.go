@@ -9,7 +9,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// startReplacement moves group 0 from node 1, its leader, to node 4. Unless the leader changes, it stops once node 4 is a voter.
+// startReplacement moves group 0 from node 1, its leader, to node 4. Unless the leader changes, it stops once node 4 is
+// a voter.
 func startReplacement(t *testing.T) *testCluster {
 	c := startCluster(t, 4, 3, 1)
 	c.moveLeader(0, 1)

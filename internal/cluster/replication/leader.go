@@ -86,7 +86,8 @@ func (r *replica) tickLeader() {
 	}
 	if lease := r.leaderLease.Load(); lease != nil && lease.isValid(r.runtime.now) {
 		current.ticksWithoutLease = 0
-	} else if current.ticksWithoutLease++; current.ticksWithoutLease > maxTicksWithoutLease+int(r.runtime.stalls.getGracePeriod()/tickInterval) {
+	} else if current.ticksWithoutLease++; current.ticksWithoutLease > maxTicksWithoutLease+
+		int(r.runtime.stalls.getGracePeriod()/tickInterval) {
 		// The first check clears the activity of every follower, so the second one steps down.
 		r.stepLocal(raftpb.MsgCheckQuorum)
 		r.stepLocal(raftpb.MsgCheckQuorum)

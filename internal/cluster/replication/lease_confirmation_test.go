@@ -19,7 +19,9 @@ func TestConfirmationEndsALeaseThatOutlastedAPause(t *testing.T) {
 	lease := frozen.getReplicas()[0].leaderLease.Load()
 	require.NotNil(t, lease)
 	defer c.pauseLoop(1)()
-	c.waitUntil("another node leads", func() bool { return c.getRuntime(2).HasValidLease() || c.getRuntime(3).HasValidLease() })
+	c.waitUntil("another node leads", func() bool {
+		return c.getRuntime(2).HasValidLease() || c.getRuntime(3).HasValidLease()
+	})
 	for _, supporter := range lease.supporters {
 		supporter.peer.grant.Store(&grant{supporter.epoch, clock.Now() + leaderLeaseDuration})
 	}

@@ -14,7 +14,9 @@ import (
 // syncState makes the applied state of group 0 durable, as a checkpoint does. With truncatesLog the
 // replica also forgets the entries that the state covers.
 func (c *testCluster) syncState(id NodeID, truncatesLog bool) {
-	c.waitUntil("the replica has applied every record", func() bool { return c.getLocalCount(id, 0) >= c.history[0].getObservedCount() })
+	c.waitUntil("the replica has applied every record", func() bool {
+		return c.getLocalCount(id, 0) >= c.history[0].getObservedCount()
+	})
 	runtime := c.getRuntime(id)
 	runtime.getReplicas()[0].partition.Flush()
 	require.NoError(c.t, runtime.storage.state.Sync(c.t.Context()))

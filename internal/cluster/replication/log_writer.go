@@ -65,7 +65,8 @@ func (rt *Runtime) runWhenBatchIsDurable(sequence uint64, callback func()) {
 // flushLog starts the next write. It reports whether it instead delivered responses that needed none.
 func (rt *Runtime) flushLog() (delivered bool) {
 	writer, log := &rt.writer, rt.storage.log
-	writer.isBacklogged = writer.isWriting && (log.GetOpenBytes() > maxOpenBatchBytes || len(writer.openResponses) > maxOpenResponses)
+	writer.isBacklogged = writer.isWriting &&
+		(log.GetOpenBytes() > maxOpenBatchBytes || len(writer.openResponses) > maxOpenResponses)
 	if writer.isWriting || log.GetOpenBytes() == 0 && len(writer.openResponses) == 0 {
 		return false
 	}

@@ -27,7 +27,8 @@ func getSerial(replicaID uint64) uint64 { return replicaID >> 32 }
 func validateNodes(nodes []NodeID) error {
 	distinct := slices.Compact(slices.Sorted(slices.Values(nodes)))
 	if len(nodes) == 0 || len(distinct) < len(nodes) || distinct[0] == 0 || slices.Max(distinct) > math.MaxUint32 {
-		return status.Errorf(status.InvalidArgument, "nodes %v must be one or more distinct ids from 1 to %d", nodes, uint32(math.MaxUint32))
+		return status.Errorf(status.InvalidArgument, "nodes %v must be one or more distinct ids from 1 to %d", nodes,
+			uint32(math.MaxUint32))
 	}
 	return nil
 }
@@ -111,7 +112,8 @@ func (r *replica) proposeChange(change raftpb.ConfChangeI) {
 // reconcileMembership proposes the next change towards the target. It adds before it removes, or
 // does both in a joint configuration, except for a replica whose disk is gone.
 func (r *replica) reconcileMembership() {
-	if r.membership.isAtTarget() && !slices.ContainsFunc(r.remotes, (*remoteReplica).isReplaced) || !r.canChangeMembership() {
+	if r.membership.isAtTarget() && !slices.ContainsFunc(r.remotes, (*remoteReplica).isReplaced) ||
+		!r.canChangeMembership() {
 		return
 	}
 	next := r.membership
@@ -203,7 +205,8 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 		// Followers keep the old quorum until they learn of the commit.
 		r.sendsProbes = true
 		r.stepLocal(raftpb.MsgBeat)
-		slog.Info("membership changed", "group", r.group, "change", kind.String(), "member", getNodeID(id), "target", r.membership.Target)
+		slog.Info("membership changed", "group", r.group, "change", kind.String(), "member", getNodeID(id),
+			"target", r.membership.Target)
 	}
 }
 

@@ -6,9 +6,10 @@ import (
 )
 
 var (
-	proposalCount   = newCounter("proposals_total", "Commands proposed by this node.")
-	entryCount      = newCounter("entries_total", "Log entries that carried those commands.")
-	writeSetCount   = newCounter("write_sets_applied_total", "Entries that this node applied by copying the writes of their leader.")
+	proposalCount = newCounter("proposals_total", "Commands proposed by this node.")
+	entryCount    = newCounter("entries_total", "Log entries that carried those commands.")
+	writeSetCount = newCounter("write_sets_applied_total",
+		"Entries that this node applied by copying the writes of their leader.")
 	frameCount      = newCounter("frames_sent_total", "Frames sent to other nodes.")
 	electionCount   = newCounter("elections_won_total", "Terms in which this node became a leader.")
 	campaignCount   = newCounter("campaigns_total", "Attempts of this node to replace a leader that was silent.")

@@ -19,7 +19,9 @@ func TestPeerClockBoundIsTightAndNeverAhead(t *testing.T) {
 		var clocks peerClocks
 		clocks.addSample(1, clockSample{peerTime: 2 * time.Hour}) // before a reboot
 		for index := range time.Duration(frameCount) {
-			clocks.addSample(1, clockSample{readPeerClock(index * frameInterval), index*frameInterval + 2 + drawDuration(maxLatency)})
+			clocks.addSample(1, clockSample{
+				readPeerClock(index * frameInterval), index*frameInterval + 2 + drawDuration(maxLatency),
+			})
 		}
 		localTime := drawDuration(frameCount * frameInterval)
 		shortfall := readPeerClock(localTime) - clocks.findLowerBound(1, localTime)

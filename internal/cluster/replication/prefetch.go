@@ -37,7 +37,8 @@ func (l *entryLog) startPrefetch(index uint64) {
 	l.isPrefetching = true
 	r := l.replica
 	var slots []entrySlot
-	for next, byteCount := index, 0; next <= r.dispatchedIndex && byteCount < maxPrefetchBytes && len(slots) < maxPrefetchEntries; next++ {
+	for next, byteCount := index, 0; next <= r.dispatchedIndex && byteCount < maxPrefetchBytes &&
+		len(slots) < maxPrefetchEntries; next++ {
 		slots = append(slots, *l.getSlot(next))
 		byteCount += int(l.getSlot(next).location.Length)
 	}

@@ -80,7 +80,8 @@ func (r *replica) enqueueProposal(proposal *Proposal) error {
 	defer queue.mutex.Unlock()
 	switch {
 	case len(proposal.command) > MaxCommandBytes:
-		return status.Errorf(status.TooLarge, "a command of %d bytes exceeds the limit of %d", len(proposal.command), MaxCommandBytes)
+		return status.Errorf(status.TooLarge, "a command of %d bytes exceeds the limit of %d", len(proposal.command),
+			MaxCommandBytes)
 	case queue.closed:
 		return r.runtime.newNotLeaderError(r.group)
 	case queue.byteCount > maxUncommittedBytes:

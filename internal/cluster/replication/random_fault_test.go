@@ -79,7 +79,8 @@ func (c *testCluster) replaceDisk(id NodeID, replacement *vfs.MemFS) {
 	c.waitUntilHealthy()
 	for _, group := range c.getRuntime(id).GetStatus() {
 		for _, observer := range group.Voters {
-			if observer != id && slices.Contains(c.targets[group.Group], id) && slices.Contains(c.targets[group.Group], observer) {
+			if observer != id && slices.Contains(c.targets[group.Group], id) &&
+				slices.Contains(c.targets[group.Group], observer) {
 				c.waitUntilWitnessed(id, observer)
 			}
 		}

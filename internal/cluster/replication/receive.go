@@ -65,7 +65,8 @@ func (rt *Runtime) receiveMessage(sender *peer, group GroupID, message *raftpb.M
 		rt.sendControl(group, raftpb.MsgHeartbeatResp, to, from, term)
 	case kind == raftpb.MsgApp:
 		sender.sendMessage(group, &raftpb.Message{
-			Type: raftpb.MsgAppResp.Enum(), From: message.To, To: message.From, Term: message.Term, Index: message.Index, Reject: new(true),
+			Type: raftpb.MsgAppResp.Enum(), From: message.To, To: message.From, Term: message.Term, Index: message.Index,
+			Reject: new(true),
 		})
 	}
 }
@@ -101,7 +102,8 @@ func (r *replica) receiveMessage(sender *peer, message *raftpb.Message) {
 			binary.LittleEndian.PutUint64(message.Context[8:], message.GetCommit())
 		}
 	case raftpb.MsgHeartbeatResp:
-		if remote != nil && len(message.Context) == heartbeatContextBytes && r.leadership != nil && r.leadership.term == message.GetTerm() {
+		if remote != nil && len(message.Context) == heartbeatContextBytes && r.leadership != nil &&
+			r.leadership.term == message.GetTerm() {
 			r.recordSupport(remote, binary.LittleEndian.Uint64(message.Context))
 			remote.commitIndex = binary.LittleEndian.Uint64(message.Context[8:])
 			remote.maxCommitIndex = max(remote.maxCommitIndex, remote.commitIndex)

@@ -61,7 +61,8 @@ type Config struct {
 	// Dial opens an authenticated stream, which node must pass to its Runtime.ServePeer.
 	Dial         func(ctx context.Context, node NodeID) (net.Conn, error)
 	StateMachine StateMachine
-	// Witnesses is set if Directory can be an old copy. A replica without other members then awaits the hello of each of these nodes.
+	// Witnesses is set if Directory can be an old copy. A replica without other members then awaits the hello of each of
+	// these nodes.
 	Witnesses []NodeID
 	// LaterVoters holds the voters of each group at a time after the last write to Directory, if they are known.
 	LaterVoters map[GroupID][]NodeID

@@ -50,7 +50,9 @@ func (r *replica) startSnapshot(to, term uint64) {
 	r.snapshotReceivers = append(r.snapshotReceivers, to)
 	rt.goroutines.Go(func() {
 		outcome := raft.SnapshotFinish
-		if err := r.sendSnapshot(receiver, sent, &snapshotHeader{Group: uint32(r.group), Replica: to, LeaderTerm: term, Lineage: r.lineage}); err != nil {
+		if err := r.sendSnapshot(receiver, sent, &snapshotHeader{
+			Group: uint32(r.group), Replica: to, LeaderTerm: term, Lineage: r.lineage,
+		}); err != nil {
 			if clock.Sleep(rt.ctx, snapshotRetryDelay) != nil {
 				return
 			}
@@ -109,7 +111,9 @@ func (rt *Runtime) receiveSnapshot(c *connection) error {
 		return err
 	}
 	group := GroupID(header.Group)
-	record := &replicaRecord{ID: header.Replica, Membership: header.Membership, Version: rt.config.clusterVersion, Lineage: header.Lineage}
+	record := &replicaRecord{
+		ID: header.Replica, Membership: header.Membership, Version: rt.config.clusterVersion, Lineage: header.Lineage,
+	}
 	err = rt.callOnLoop(func() error {
 		if rt.busy[group] {
 			return fmt.Errorf("group %d is being received or deleted", group)

@@ -123,9 +123,10 @@ func (s *storage) recoverReplicas(ctx context.Context, config Config) (replicas 
 		return nil, fmt.Errorf("%w: the previous run found a checksum mismatch", errInconsistent)
 	}
 	logs := map[GroupID]*entryLog{}
-	s.log, err = wal.Open(s.fs, s.fs.PathJoin(s.directory, "log"), config.segmentBytes, func(record []byte, location wal.Location) {
-		replayRecord(logs, record, location)
-	})
+	s.log, err = wal.Open(s.fs, s.fs.PathJoin(s.directory, "log"), config.segmentBytes,
+		func(record []byte, location wal.Location) {
+			replayRecord(logs, record, location)
+		})
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +149,8 @@ func (s *storage) recoverReplicas(ctx context.Context, config Config) (replicas 
 	}
 	for id, metadata := range partitions {
 		stored := newStoredReplica(GroupID(id), metadata)
-		if err := stored.attachLog(getRegister[hardState](s.log, registerHardState|uint64(id)), logs[stored.group]); err != nil {
+		if err := stored.attachLog(getRegister[hardState](s.log, registerHardState|uint64(id)),
+			logs[stored.group]); err != nil {
 			return nil, err
 		}
 		replicas = append(replicas, stored)

@@ -30,7 +30,8 @@ func (h *storageHealth) recordDegradation(now time.Duration) {
 	h.degradationTime = now
 }
 
-// IsDiskSlowAgain reports whether slow syncs have just made this node hand over groups that it got back after such a handover.
+// IsDiskSlowAgain reports whether slow syncs have just made this node hand over groups that it got back after such a
+// handover.
 func (rt *Runtime) IsDiskSlowAgain() bool {
 	return int64(clock.Now()) < rt.storageHealth.slowAgainUntil.Load()
 }

@@ -56,7 +56,9 @@ func (r *replica) mayElect(last logPosition) bool {
 	case proof.leaderCommit != nil:
 		return !last.isBefore(*proof.leaderCommit)
 	default:
-		return !slices.ContainsFunc(r.remotes, func(remote *remoteReplica) bool { return last.isBefore(proof.positions[remote.peer.node]) })
+		return !slices.ContainsFunc(r.remotes, func(remote *remoteReplica) bool {
+			return last.isBefore(proof.positions[remote.peer.node])
+		})
 	}
 }
 
@@ -73,14 +75,17 @@ func (r *replica) listAwaitedWitnesses() []NodeID {
 	if len(r.remotes) > 0 || r.verification.isComplete {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(r.runtime.config.Witnesses), func(node NodeID) bool { return r.runtime.getPeer(node).disk != 0 })
+	return slices.DeleteFunc(slices.Clone(r.runtime.config.Witnesses), func(node NodeID) bool {
+		return r.runtime.getPeer(node).disk != 0
+	})
 }
 
 // isMissingVoter reports whether node is a later voter of a group whose replica knows no other member. This proves
 // that the disk is old even if node, whose own disk can be new, has no witness of it.
 func (rt *Runtime) isMissingVoter(node NodeID) bool {
 	for group, r := range rt.getReplicas() {
-		if len(r.remotes) == 0 && !r.verification.isComplete && !rt.isDiskTrusted && slices.Contains(rt.config.LaterVoters[group], node) {
+		if len(r.remotes) == 0 && !r.verification.isComplete && !rt.isDiskTrusted &&
+			slices.Contains(rt.config.LaterVoters[group], node) {
 			return true
 		}
 	}
@@ -116,7 +121,8 @@ func makePositionAnswer(r *replica, query *raftpb.Message) *raftpb.Message {
 	position := r.getLastPosition()
 	if lease := r.leaderLease.Load(); lease != nil && r.leadership.isAnnounced && lease.isValid(r.runtime.now) {
 		answer.Type, position = msgCommitPosition.Enum(), r.getPosition(r.hardState.Commit)
-	} else if self := r.membership.findNode(r.runtime.config.NodeID); r.dispatchedIndex == r.hardState.Commit && (self == nil || self.IsLearner) {
+	} else if self := r.membership.findNode(r.runtime.config.NodeID); r.dispatchedIndex == r.hardState.Commit &&
+		(self == nil || self.IsLearner) {
 		// This replica cannot be elected, so no candidate might ever reach its uncommitted entries.
 		position = r.getPosition(r.hardState.Commit)
 	}
@@ -144,7 +150,9 @@ func (r *replica) recordPosition(sender *peer, answer *raftpb.Message) {
 // recordVote reports whether a candidate may count the vote of voter in term. It may not while it has no
 // contact with an earlier voter, which could have restarted without its vote and rejoined the previous leader.
 func (r *replica) recordVote(voter *remoteReplica, term uint64) bool {
-	if slices.ContainsFunc(r.remotes, func(other *remoteReplica) bool { return other.voteTerm == term && !other.isLive() }) {
+	if slices.ContainsFunc(r.remotes, func(other *remoteReplica) bool {
+		return other.voteTerm == term && !other.isLive()
+	}) {
 		return false
 	}
 	voter.voteTerm = term

@@ -58,7 +58,8 @@ func (rt *Runtime) AwaitStored(ctx context.Context, group GroupID, tag []byte) (
 }
 
 func (r *replica) addWatch(watch *entryWatch) {
-	for index := r.dispatchedIndex + 1; index <= min(r.log.getLastIndex(), r.dispatchedIndex+maxWatchedEntryCount); index++ {
+	for index := r.dispatchedIndex +
+		1; index <= min(r.log.getLastIndex(), r.dispatchedIndex+maxWatchedEntryCount); index++ {
 		if r.matchWatch(watch, r.log.getSlot(index).cached) {
 			return
 		}
@@ -71,7 +72,8 @@ func (r *replica) addWatch(watch *entryWatch) {
 // notifyWatches follows the addition of entries, and of the hard state that came with them, to the log.
 func (r *replica) notifyWatches(entries []*raftpb.Entry) {
 	r.watches = slices.DeleteFunc(r.watches, func(watch *entryWatch) bool {
-		return watch.ctx.Err() != nil || slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return r.matchWatch(watch, entry) })
+		return watch.ctx.Err() != nil ||
+			slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return r.matchWatch(watch, entry) })
 	})
 }
 
@@ -118,7 +120,8 @@ func (e *StoredEntry) ReplayUnapplied(reader kv.Reader, apply func(Position, []b
 			continue
 		}
 		for command := range splitCommands(entry.GetData()) {
-			if apply(Position{e.Group, entry.GetTerm(), entry.GetIndex()}, command); entry.GetIndex() == e.Index && bytes.Contains(command, e.tag) {
+			if apply(Position{e.Group, entry.GetTerm(), entry.GetIndex()}, command); entry.GetIndex() == e.Index &&
+				bytes.Contains(command, e.tag) {
 				return true
 			}
 		}

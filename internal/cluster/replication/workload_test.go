@@ -157,7 +157,8 @@ func (c *testCluster) getLocalCount(id NodeID, group GroupID) (count uint64) {
 	return count
 }
 
-// verifyReplicas checks that exactly the target nodes hold each group, with every acknowledged record and no refused one.
+// verifyReplicas checks that exactly the target nodes hold each group, with every acknowledged record and no refused
+// one.
 func (c *testCluster) verifyReplicas() {
 	c.t.Helper()
 	c.waitUntilHealthy()

@@ -67,7 +67,9 @@ func (n *Node) newView(reader kv.Reader, shard statemachine.ShardID) *statemachi
 }
 
 // Call implements statemachine.Caller.
-func (n *Node) Call(ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
+func (n *Node) Call(
+	ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message,
+) (wire.Message, error) {
 	var response wire.Message
 	err := n.router.Route(ctx, shard, func(conn *rpc.Conn) (err error) {
 		if !conn.IsLocal() {
@@ -112,11 +114,13 @@ func (n *Node) serveExecute(ctx context.Context, conn *rpc.Conn, encoded *execut
 	role := conn.Identity().Role
 	if role == pki.RoleViewer && !slices.Contains(n.viewerQueries, encoded.ID) ||
 		role != pki.RoleNode && handler.Apply != nil && encoded.Shard != statemachine.SystemShard {
-		return nil, status.Errorf(status.PermissionDenied, "a certificate with role %s may not run %s on shard %d", role, handler.Name, encoded.Shard)
+		return nil, status.Errorf(status.PermissionDenied, "a certificate with role %s may not run %s on shard %d", role,
+			handler.Name, encoded.Shard)
 	}
 	response, err := leader.Call(ctx, encoded.Shard, encoded.ID, request)
 	if handler.Apply != nil && encoded.Shard == statemachine.SystemShard {
-		slog.Info("cluster changed", "audit", true, "by", conn.Identity().Name, "operation", handler.Name, "request", request, "error", err)
+		slog.Info("cluster changed", "audit", true, "by", conn.Identity().Name, "operation", handler.Name,
+			"request", request, "error", err)
 	}
 	if err != nil {
 		return nil, err

@@ -33,7 +33,9 @@ type Client struct {
 }
 
 // Call implements statemachine.Caller.
-func (c Client) Call(ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
+func (c Client) Call(
+	ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message,
+) (wire.Message, error) {
 	var response wire.Message
 	err := c.Route(ctx, shard, func(conn *rpc.Conn) (err error) {
 		response, err = executeRemotely(ctx, conn, c.Registry, shard, id, request)
@@ -44,7 +46,8 @@ func (c Client) Call(ctx context.Context, shard statemachine.ShardID, id statema
 
 // SetNodeState runs membership.SetNodeState.
 func (c Client) SetNodeState(ctx context.Context, id membership.NodeID, state membership.MemberState) error {
-	topology, err := membership.SetNodeState.Call(ctx, c, statemachine.SystemShard, &membership.NodeStateRequest{ID: id, State: state})
+	topology, err := membership.SetNodeState.Call(ctx, c, statemachine.SystemShard,
+		&membership.NodeStateRequest{ID: id, State: state})
 	if err == nil {
 		c.OfferTopology(topology)
 	}
@@ -96,7 +99,9 @@ func (c Client) DrainNode(ctx context.Context, id membership.NodeID, report func
 	return c.drainNode(ctx, id, false, report)
 }
 
-func (c Client) drainNode(ctx context.Context, id membership.NodeID, acceptsLoss bool, report func(remaining int)) error {
+func (c Client) drainNode(
+	ctx context.Context, id membership.NodeID, acceptsLoss bool, report func(remaining int),
+) error {
 	if err := c.SetNodeState(ctx, id, membership.StateDraining); err != nil {
 		return err
 	}
@@ -108,15 +113,17 @@ func (c Client) drainNode(ctx context.Context, id membership.NodeID, acceptsLoss
 			return false, fmt.Errorf("the drain of node %d was cancelled", id)
 		}
 		report(remaining)
-		isDone := remaining == 0 && (member.IsDrained || member.State == membership.StateRemoved || member.IsDown && acceptsLoss)
+		isDone := remaining == 0 &&
+			(member.IsDrained || member.State == membership.StateRemoved || member.IsDown && acceptsLoss)
 		if isDone || remaining > 0 || !member.IsDown {
 			missingData = nil
 			return isDone, nil
 		}
 		err := c.checkRemainingCopies(ctx, topology)
 		if err != nil && ctx.Err() == nil {
-			missingData = fmt.Errorf("gateway %d is down and may have the only copy of saved data: start it or, if its disk is gone for good, "+
-				"run duplexfs node remove %d --accept-data-loss, then duplexfs fsck: %w", id, id, err)
+			missingData = fmt.Errorf(
+				"gateway %d is down and may have the only copy of saved data: start it or, if its disk is gone for good, "+
+					"run duplexfs node remove %d --accept-data-loss, then duplexfs fsck: %w", id, id, err)
 			warning.Do(func() { slog.Warn("waiting until the other gateways have all data", "reason", missingData) })
 		}
 		return err == nil, nil
@@ -140,7 +147,8 @@ func (c Client) checkRemainingCopies(ctx context.Context, topology *membership.T
 	if len(leaders) < len(topology.Shards) {
 		return fmt.Errorf("shards without a leader: %d", len(topology.Shards)-len(leaders))
 	}
-	for _, check := range membership.CallNodes(ctx, c.Router, nodes, healthCheckTimeout, checkHealthMethod, &healthRequest{Leaders: leaders, IsDataOnly: true}) {
+	for _, check := range membership.CallNodes(ctx, c.Router, nodes, healthCheckTimeout, checkHealthMethod,
+		&healthRequest{Leaders: leaders, IsDataOnly: true}) {
 		if check.Err != nil {
 			return fmt.Errorf("gateway %d: %w", check.Node, check.Err)
 		}
@@ -153,7 +161,9 @@ func (c Client) checkRemainingCopies(ctx context.Context, topology *membership.T
 
 // RemoveNode drains and removes node id. A node that is down is drained too, so a node without
 // which a shard has no quorum is never locked out. acceptsLoss removes it even if it has the only copy of a chunk.
-func (c Client) RemoveNode(ctx context.Context, id membership.NodeID, acceptsLoss bool, report func(remaining int)) error {
+func (c Client) RemoveNode(
+	ctx context.Context, id membership.NodeID, acceptsLoss bool, report func(remaining int),
+) error {
 	if member := c.Topology().GetMember(id); member != nil && member.State == membership.StateRemoved {
 		return nil
 	}

@@ -70,15 +70,21 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 	flags.StringVar(&c.DataDirectory, "data-dir", "", "`directory` for this node's replicas (required)")
 	flags.StringVar(&c.TLSDirectory, "tls-dir", "", "`directory` with ca.crt, tls.crt and tls.key (required)")
 	flags.StringVar(&c.Listen, "listen", "", "`host:port` for nodes, mounts and tools (required)")
-	flags.StringVar(&c.Advertise, "advertise", "", "`host:port` at which others reach this node (default: its entry in --peers, or --listen)")
-	flags.StringSliceVar(&c.Peers, "peers", nil, "found a cluster of these nodes, as `id=host:port,...`; equal on all of them")
+	flags.StringVar(&c.Advertise, "advertise", "",
+		"`host:port` at which others reach this node (default: its entry in --peers, or --listen)")
+	flags.StringSliceVar(&c.Peers, "peers", nil,
+		"found a cluster of these nodes, as `id=host:port,...`; equal on all of them")
 	flags.StringSliceVar(&c.Join, "join", nil, "join the cluster of any of these nodes, as `host:port,...`")
 	flags.StringVar(&c.Zone, "zone", "", "failure domain of this node; each shard's replicas are spread over zones")
-	flags.IntVar(&c.ShardCount, "shards", 0, "shard count, fixed when --peers founds the cluster (default: 4 per node, from 12 to 256)")
-	flags.IntVar(&c.ReplicaCount, "replicas", DefaultReplicaCount, "replicas of each shard, given enough nodes; read when --peers founds the cluster")
-	flags.DurationVar(&c.RepairDelay, "repair-delay", defaultRepairDelay, "time for which a node is down before its replicas are rebuilt elsewhere")
+	flags.IntVar(&c.ShardCount, "shards", 0,
+		"shard count, fixed when --peers founds the cluster (default: 4 per node, from 12 to 256)")
+	flags.IntVar(&c.ReplicaCount, "replicas", DefaultReplicaCount,
+		"replicas of each shard, given enough nodes; read when --peers founds the cluster")
+	flags.DurationVar(&c.RepairDelay, "repair-delay", defaultRepairDelay,
+		"time for which a node is down before its replicas are rebuilt elsewhere")
 	config.BytesVar(flags, &c.CacheBytes, "cache-size", defaultCacheBytes, "memory for cached state")
-	flags.StringVar(&c.DebugListen, "debug-listen", "", "`host:port` for /metrics, /healthz, /readyz and, from loopback, /debug/pprof")
+	flags.StringVar(&c.DebugListen, "debug-listen", "",
+		"`host:port` for /metrics, /healthz, /readyz and, from loopback, /debug/pprof")
 	flags.BoolVar(&c.FaultInjection, "fault-injection", false, "accept injected disk and network faults; for tests only")
 }
 
@@ -151,7 +157,9 @@ func (c *Config) parseLayout() (*membership.Topology, error) {
 		if err := ValidateAddress("--peers address", address); err != nil {
 			return nil, err
 		}
-		if slices.ContainsFunc(members, func(other membership.Member) bool { return other.ID == id || other.Address == address }) {
+		if slices.ContainsFunc(members, func(other membership.Member) bool {
+			return other.ID == id || other.Address == address
+		}) {
 			return nil, fmt.Errorf("--peers entry %q repeats an id or an address", peer)
 		}
 		members = append(members, membership.Member{ID: id, Address: address})

@@ -64,13 +64,14 @@ func TestCommandThatPanicsHasNoEffectAndStopsNoReplica(t *testing.T) {
 
 func TestInvalidMessageBlocksNoLaterMessage(t *testing.T) {
 	c := startDefectiveCluster(t)
-	position, err := statemachine.Deliver.Call(t.Context(), c.Node(1), 2, &statemachine.Delivery{Source: 3, Envelopes: []statemachine.Envelope{
-		{Sequence: 1, ID: counterMessageID, Payload: wire.Encode(&statemachine.Envelope{Sequence: 1})},
-		{Sequence: 2, ID: 999},
-		{Sequence: 3, ID: counterMessageID, Payload: []byte("malformed")},
-		{Sequence: 4, ID: panicAfterWrites.ID, Payload: wire.Encode(&wire.Empty{})},
-		{Sequence: 5, ID: counterMessageID, Payload: wire.Encode(&statemachine.Envelope{Sequence: 2})},
-	}})
+	position, err := statemachine.Deliver.Call(t.Context(), c.Node(1), 2, &statemachine.Delivery{Source: 3,
+		Envelopes: []statemachine.Envelope{
+			{Sequence: 1, ID: counterMessageID, Payload: wire.Encode(&statemachine.Envelope{Sequence: 1})},
+			{Sequence: 2, ID: 999},
+			{Sequence: 3, ID: counterMessageID, Payload: []byte("malformed")},
+			{Sequence: 4, ID: panicAfterWrites.ID, Payload: wire.Encode(&wire.Empty{})},
+			{Sequence: 5, ID: counterMessageID, Payload: wire.Encode(&statemachine.Envelope{Sequence: 2})},
+		}})
 	require.NoError(t, err)
 	require.EqualValues(t, 5, position.Sequence)
 	requireCounterOnEveryReplica(t, c, 2, 2)

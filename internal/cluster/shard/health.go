@@ -94,7 +94,8 @@ func (n *Node) describeUnverifiedReplicas(running []membership.NodeID) string {
 	// The answer of a running node is late for another reason, such as a full disk, and a vouch would not help.
 	awaited = slices.DeleteFunc(awaited, func(id membership.NodeID) bool { return slices.Contains(running, id) })
 	if slices.Sort(awaited); len(awaited) > 0 {
-		problem += fmt.Sprintf(", waiting for nodes %v (if they are gone for good, see duplexfs node vouch)", slices.Compact(awaited))
+		problem += fmt.Sprintf(", waiting for nodes %v (if they are gone for good, see duplexfs node vouch)",
+			slices.Compact(awaited))
 	}
 	return problem
 }

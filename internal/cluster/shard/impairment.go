@@ -19,7 +19,8 @@ const (
 	maxPollSilence = 3 * time.Second
 )
 
-var errStorageStalled = status.Errorf(status.Unavailable, "a disk read or a committed command has been blocked for over 5 s")
+var errStorageStalled = status.Errorf(status.Unavailable,
+	"a disk read or a committed command has been blocked for over 5 s")
 
 // IsWithdrawn reports whether this node is impaired, degraded or cut off from the controller, and leads no shard.
 // It must then leave to others the work that any node can do. While all nodes are impaired, the leaders continue.
@@ -28,7 +29,8 @@ func (n *Node) IsWithdrawn() bool {
 		return false
 	}
 	member := n.router.Topology().GetMember(n.ID())
-	return (n.isLocallyImpaired() || n.isDegraded.Load() || member != nil && (member.IsImpaired || member.IsDown)) && !n.runtime.HasValidLease()
+	return (n.isLocallyImpaired() || n.isDegraded.Load() || member != nil && (member.IsImpaired || member.IsDown)) &&
+		!n.runtime.HasValidLease()
 }
 
 func (n *Node) isLocallyImpaired() bool { return n.isImpaired.Load() || n.runtime.IsStorageImpaired() }
@@ -46,7 +48,8 @@ func (n *Node) getPollAge() time.Duration {
 	return clock.Now() - time.Duration(n.lastPollTime.Load())
 }
 
-// abortBlockedCalls sends callers to other nodes at the start of an impairment, which can block their calls for as long as it lasts.
+// abortBlockedCalls sends callers to other nodes at the start of an impairment, which can block their calls for as long
+// as it lasts.
 func (n *Node) abortBlockedCalls(ctx context.Context) error {
 	var wasStalled, wasDisconnected bool
 	for clock.Sleep(ctx, impairmentCheckInterval) == nil {
@@ -68,7 +71,8 @@ func (n *Node) abortBlockedCalls(ctx context.Context) error {
 }
 
 // handOverAroundCutLinks makes the transfers that applyPlacement cannot, because this node is cut
-// off from the controller or from the expected leader, or that one has a slow disk. Another voter then passes the shard on.
+// off from the controller or from the expected leader, or that one has a slow disk. Another voter then passes the shard
+// on.
 func (n *Node) handOverAroundCutLinks(ctx context.Context) error {
 	for clock.Sleep(ctx, linkCheckInterval) == nil {
 		lacksController := n.getPollAge() >= maxPollSilence

@@ -29,7 +29,9 @@ type deliveryBatcher = workqueue.Batcher[addressedDelivery, statemachine.OutboxP
 
 // deliverMessages runs statemachine.Deliver. A lazy delivery first tries to share a call with others
 // to the same node. It is repeated alone after any failure, which is safe because Deliver skips duplicates.
-func (n *Node) deliverMessages(ctx context.Context, target statemachine.ShardID, delivery *statemachine.Delivery, isLazy bool) (*statemachine.OutboxPosition, error) {
+func (n *Node) deliverMessages(
+	ctx context.Context, target statemachine.ShardID, delivery *statemachine.Delivery, isLazy bool,
+) (*statemachine.OutboxPosition, error) {
 	if isLazy && delivery.Msgsize() <= maxBatchedDeliveryBytes {
 		position, err := n.getDeliveryBatcher(n.router.GetLeader(target)).Add(addressedDelivery{target, *delivery}).Wait(ctx)
 		if err == nil && position.Sequence > 0 {
@@ -50,7 +52,9 @@ func (n *Node) getDeliveryBatcher(node membership.NodeID) *deliveryBatcher {
 	return batcher.(*deliveryBatcher)
 }
 
-func (n *Node) sendDeliveries(node membership.NodeID, deliveries []addressedDelivery) ([]statemachine.OutboxPosition, error) {
+func (n *Node) sendDeliveries(
+	node membership.NodeID, deliveries []addressedDelivery,
+) ([]statemachine.OutboxPosition, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), lazyBatchTimeout)
 	defer cancel()
 	conn, err := n.router.GetConn(ctx, node)
@@ -65,7 +69,9 @@ func (n *Node) sendDeliveries(node membership.NodeID, deliveries []addressedDeli
 }
 
 // serveDeliveries proposes one command for each target shard. A delivery that failed gets the zero position.
-func (n *Node) serveDeliveries(ctx context.Context, _ *rpc.Conn, request *deliverRequest) (*statemachine.OutboxPositions, error) {
+func (n *Node) serveDeliveries(
+	ctx context.Context, _ *rpc.Conn, request *deliverRequest,
+) (*statemachine.OutboxPositions, error) {
 	indexesByTarget := map[statemachine.ShardID][]int{}
 	for index, addressed := range request.Deliveries {
 		indexesByTarget[addressed.Target] = append(indexesByTarget[addressed.Target], index)

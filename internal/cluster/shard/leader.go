@@ -87,7 +87,9 @@ func (l *Leader) Context() context.Context { return l.ctx }
 func (l *Leader) ShardCount() int { return l.node.ShardCount() }
 
 // Call implements statemachine.Caller. A call to another shard is routed as Node.Call is.
-func (l *Leader) Call(ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
+func (l *Leader) Call(
+	ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message,
+) (wire.Message, error) {
 	return l.CallWithUrgency(ctx, shard, id, request, false)
 }
 
@@ -129,11 +131,15 @@ func (l *Leader) CallWithUrgency(
 	}
 }
 
-func (l *Leader) runQuery(ctx context.Context, handler *statemachine.Handler, request wire.Message) (response wire.Message, err error) {
+func (l *Leader) runQuery(
+	ctx context.Context, handler *statemachine.Handler, request wire.Message,
+) (response wire.Message, err error) {
 	if err := l.barrier.awaitOverdue(ctx); err != nil {
 		return nil, err
 	}
-	if readErr := l.readAfterPreviews(ctx, func(view *statemachine.View) { response, err = handler.Read(view, request) }); readErr != nil {
+	if readErr := l.readAfterPreviews(ctx, func(view *statemachine.View) {
+		response, err = handler.Read(view, request)
+	}); readErr != nil {
 		return nil, readErr
 	}
 	return response, err

@@ -72,7 +72,8 @@ func (n *Node) announceAddress(ctx context.Context) error {
 		if member := topology.GetMember(n.ID()); member == nil || member.Address == n.Address() {
 			break
 		}
-		membership.CallNodes(ctx, n.router, listOtherNodes(topology, n.ID()), reportTimeout, announceAddressMethod, &membership.Member{Address: n.Address()})
+		membership.CallNodes(ctx, n.router, listOtherNodes(topology, n.ID()), reportTimeout, announceAddressMethod,
+			&membership.Member{Address: n.Address()})
 	}
 	return nil
 }

@@ -191,7 +191,8 @@ func (m *mailbox) sendUntilEmpty(ctx context.Context, box *outbox, isLazy bool) 
 		position := &statemachine.OutboxPosition{Target: box.target, Sequence: delivered}
 		var err error
 		if needsRead {
-			if delivery, err = statemachine.ReadOutbox.Call(ctx, m.leader, m.leader.Shard, position); err == nil && len(delivery.Envelopes) == 0 {
+			if delivery, err = statemachine.ReadOutbox.Call(ctx, m.leader, m.leader.Shard, position); err == nil &&
+				len(delivery.Envelopes) == 0 {
 				continue
 			}
 		}
@@ -213,7 +214,8 @@ func (m *mailbox) sendUntilEmpty(ctx context.Context, box *outbox, isLazy bool) 
 			box.delivered = max(box.delivered, position.Sequence)
 		}
 		hasReachedQueue := len(box.queue) > 0 && box.queue[0].Sequence <= box.delivered+1
-		if err != nil || (needsRead && !hasReachedQueue) || box.delivered < delivery.Envelopes[len(delivery.Envelopes)-1].Sequence {
+		if err != nil || (needsRead && !hasReachedQueue) ||
+			box.delivered < delivery.Envelopes[len(delivery.Envelopes)-1].Sequence {
 			box.needsRead = true
 		}
 		m.mutex.Unlock()

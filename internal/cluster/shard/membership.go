@@ -25,7 +25,8 @@ const (
 )
 
 // ErrRemoved is the error of Run on a node that was removed from its cluster.
-var ErrRemoved = errors.New("this node was removed from the cluster; to use the machine again, delete its data and join as a new node")
+var ErrRemoved = errors.New(
+	"this node was removed from the cluster; to use the machine again, delete its data and join as a new node")
 
 // fetchReportMethod returns the shards that a node leads.
 var fetchReportMethod = rpc.NewMethod[wire.Empty, placement.NodeReport](53, "shard.fetch_report")
@@ -101,7 +102,8 @@ func (n *Node) maintainRegistration(ctx context.Context) error {
 		case <-changed:
 		case <-ticker.C:
 			if n.getPollAge() >= registrationInterval {
-				slog.Warn("no contact with the cluster controller", "for", registrationInterval, "peer_error", n.router.RefreshTopology(ctx))
+				slog.Warn("no contact with the cluster controller", "for", registrationInterval,
+					"peer_error", n.router.RefreshTopology(ctx))
 			}
 		case <-ctx.Done():
 			return nil
@@ -119,7 +121,9 @@ func (n *Node) runController(ctx context.Context, leader *Leader) {
 	placement.RunController(ctx, leader, n.router, n.config.RepairDelay)
 }
 
-func (n *Node) serveFetchTopology(_ context.Context, _ *rpc.Conn, request *membership.TopologyRequest) (*membership.Topology, error) {
+func (n *Node) serveFetchTopology(
+	_ context.Context, _ *rpc.Conn, request *membership.TopologyRequest,
+) (*membership.Topology, error) {
 	if topology := n.router.Topology(); topology.Version > request.KnownVersion {
 		return topology, nil
 	}
@@ -150,7 +154,9 @@ func (n *Node) IsSlow() bool {
 	return member != nil && member.IsSlow
 }
 
-func (n *Node) servePoll(ctx context.Context, conn *rpc.Conn, request *placement.PollRequest) (*placement.NodeReport, error) {
+func (n *Node) servePoll(
+	ctx context.Context, conn *rpc.Conn, request *placement.PollRequest,
+) (*placement.NodeReport, error) {
 	if request.Topology != nil {
 		n.router.OfferTopology(request.Topology)
 	}
@@ -162,7 +168,9 @@ func (n *Node) servePoll(ctx context.Context, conn *rpc.Conn, request *placement
 
 func (n *Node) serveFetchReport(context.Context, *rpc.Conn, *wire.Empty) (*placement.NodeReport, error) {
 	topology := n.router.Topology()
-	report := &placement.NodeReport{TopologyVersion: topology.Version, IsImpaired: n.isLocallyImpaired() || n.isStopping.Load(), IsSlow: n.IsSlow()}
+	report := &placement.NodeReport{
+		TopologyVersion: topology.Version, IsImpaired: n.isLocallyImpaired() || n.isStopping.Load(), IsSlow: n.IsSlow(),
+	}
 	report.Unreachable, report.IsDiskSlowAgain = n.listUnreachablePeers(), n.runtime.IsDiskSlowAgain()
 	report.IsDegraded, report.IsDiskFull = n.isDegraded.Load(), n.IsDiskFull()
 	for node, roundTrip := range n.runtime.GetPeerLatencies() {
@@ -182,7 +190,8 @@ func (n *Node) serveFetchReport(context.Context, *rpc.Conn, *wire.Empty) (*place
 			})
 		}
 	}
-	if member := topology.GetMember(n.ID()); member != nil && member.State == membership.StateDraining && topology.CountReplicas(n.ID()) == 0 {
+	if member := topology.GetMember(n.ID()); member != nil && member.State == membership.StateDraining &&
+		topology.CountReplicas(n.ID()) == 0 {
 		for _, countRemaining := range n.drainChecks {
 			report.UndrainedCount += countRemaining()
 		}

@@ -179,7 +179,8 @@ func (n *Node) initializeRouter(ctx context.Context) error {
 	case topology.ShardCount() > 0:
 		n.router.OfferTopology(topology)
 	case len(seeds) == 0:
-		return fmt.Errorf("--data-dir %s belongs to no cluster: run duplexfs init or duplexfs join, or set --join or --peers", config.DataDirectory)
+		return fmt.Errorf("--data-dir %s belongs to no cluster: run duplexfs init or duplexfs join, or set --join or --peers",
+			config.DataDirectory)
 	default:
 		slog.Info("joining the cluster", "addresses", seeds)
 		return n.router.Connect(ctx)
@@ -241,7 +242,8 @@ func (n *Node) AllowViewers(queries ...statemachine.OperationID) {
 // example because this node cannot reach the bucket.
 func (n *Node) SetImpaired(isImpaired bool) { n.isImpaired.Store(isImpaired) }
 
-// SetDegraded is SetImpaired for a fault under which saves still work. This node then leads in preference to an impaired one.
+// SetDegraded is SetImpaired for a fault under which saves still work. This node then leads in preference to an
+// impaired one.
 func (n *Node) SetDegraded(isDegraded bool) { n.isDegraded.Store(isDegraded) }
 
 // Run serves until ctx ends, hands the leadership of its shards to other nodes, and returns nil

@@ -55,16 +55,19 @@ func registerCounter(registry *statemachine.Registry) {
 		}
 		txn.Raise(1)
 	})
-	awaitCounter.Handle(registry, func(view *statemachine.View, request *statemachine.Envelope) (*statemachine.Envelope, error) {
-		if counter := kv.GetUint64(view, counterKey); counter >= request.Sequence {
-			return &statemachine.Envelope{Sequence: counter}, nil
-		}
-		return nil, statemachine.NewPending(1, "the counter is lower")
-	})
+	awaitCounter.Handle(registry,
+		func(view *statemachine.View, request *statemachine.Envelope) (*statemachine.Envelope, error) {
+			if counter := kv.GetUint64(view, counterKey); counter >= request.Sequence {
+				return &statemachine.Envelope{Sequence: counter}, nil
+			}
+			return nil, statemachine.NewPending(1, "the counter is lower")
+		})
 }
 
 func newClient(c *shardtest.Cluster, role pki.Role) shard.Client {
-	client := shard.Client{Router: c.NewRouter(pki.Identity{Role: role, Name: "client"}, nil), Registry: statemachine.NewRegistry()}
+	client := shard.Client{
+		Router: c.NewRouter(pki.Identity{Role: role, Name: "client"}, nil), Registry: statemachine.NewRegistry(),
+	}
 	registerCounter(client.Registry)
 	membership.Register(client.Registry)
 	return client
@@ -80,7 +83,9 @@ func startLoad(t *testing.T, c *shardtest.Cluster) (stopAndCheck func()) {
 		for ; counter == 0 || !isStopped.Load(); time.Sleep(2 * time.Millisecond) {
 			counter++
 			// The payload overflows the mailbox's queue whenever shard 2 has no leader.
-			if _, err := advanceCounter.Call(t.Context(), client, 1, &statemachine.Envelope{Sequence: counter, Payload: make([]byte, 8<<10)}); err != nil {
+			if _, err := advanceCounter.Call(t.Context(), client, 1, &statemachine.Envelope{
+				Sequence: counter, Payload: make([]byte, 8<<10),
+			}); err != nil {
 				return err
 			}
 		}
@@ -142,14 +147,15 @@ func TestMessagesApplyOnceAcrossLeaderFailures(t *testing.T) {
 func TestRollingRestartFailsNoCallAndRestoresLeaderBalance(t *testing.T) {
 	t.Parallel()
 	var workerCount atomic.Int32
-	c := shardtest.Start(t, shardtest.Options{ShardCount: 6, Register: registerCounter, Setup: func(node *shard.Node) func(context.Context) {
-		node.OnLeader(func(ctx context.Context, _ *shard.Leader) {
-			workerCount.Add(1)
-			<-ctx.Done()
-			workerCount.Add(-1)
-		})
-		return nil
-	}})
+	c := shardtest.Start(t, shardtest.Options{ShardCount: 6, Register: registerCounter,
+		Setup: func(node *shard.Node) func(context.Context) {
+			node.OnLeader(func(ctx context.Context, _ *shard.Leader) {
+				workerCount.Add(1)
+				<-ctx.Done()
+				workerCount.Add(-1)
+			})
+			return nil
+		}})
 	stopAndCheck := startLoad(t, c)
 	for _, node := range c.Nodes() {
 		c.StopNode(node.ID())
@@ -179,13 +185,14 @@ func TestImpairedNodeGivesUpLeadership(t *testing.T) {
 func TestEveryFounderCanBeReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	var undrainedCount, drainCheckCount atomic.Int32
-	c := shardtest.Start(t, shardtest.Options{NodeCount: 1, ShardCount: 6, Register: registerCounter, Setup: func(node *shard.Node) func(context.Context) {
-		node.AddDrainCheck(func() int {
-			drainCheckCount.Add(1)
-			return int(undrainedCount.Load())
-		})
-		return nil
-	}})
+	c := shardtest.Start(t, shardtest.Options{NodeCount: 1, ShardCount: 6, Register: registerCounter,
+		Setup: func(node *shard.Node) func(context.Context) {
+			node.AddDrainCheck(func() int {
+				drainCheckCount.Add(1)
+				return int(undrainedCount.Load())
+			})
+			return nil
+		}})
 	stopAndCheck := startLoad(t, c)
 	for range 3 {
 		c.AddNode()
@@ -193,7 +200,8 @@ func TestEveryFounderCanBeReplacedUnderLoad(t *testing.T) {
 	c.WaitUntilHealthy()
 	admin := newClient(c, pki.RoleAdmin)
 	setState := func(state membership.MemberState) error {
-		_, err := membership.SetNodeState.Call(t.Context(), admin, statemachine.SystemShard, &membership.NodeStateRequest{ID: 1, State: state})
+		_, err := membership.SetNodeState.Call(t.Context(), admin, statemachine.SystemShard,
+			&membership.NodeStateRequest{ID: 1, State: state})
 		return err
 	}
 	undrainedCount.Store(1)
@@ -243,7 +251,8 @@ func TestInvalidConfigurationNamesTheCause(t *testing.T) {
 	t.Parallel()
 	c := shardtest.Start(t, shardtest.Options{NodeCount: 1})
 	tlsDirectory := t.TempDir()
-	require.NoError(t, c.Authority.IssueDirectory(pki.Identity{Role: pki.RoleNode, Name: "node-2", NodeID: 2}, tlsDirectory))
+	require.NoError(t,
+		c.Authority.IssueDirectory(pki.Identity{Role: pki.RoleNode, Name: "node-2", NodeID: 2}, tlsDirectory))
 	for expected, change := range map[string]func(*shard.Config){
 		"--data-dir is required":     func(config *shard.Config) { config.DataDirectory = "" },
 		"is for node 2":              func(config *shard.Config) { config.ID = 3 },
@@ -260,7 +269,8 @@ func TestInvalidConfigurationNamesTheCause(t *testing.T) {
 		},
 	} {
 		config := shard.Config{
-			DataDirectory: t.TempDir(), TLSDirectory: tlsDirectory, Listen: "127.0.0.1:0", Join: c.Addresses(), Registry: statemachine.NewRegistry(),
+			DataDirectory: t.TempDir(), TLSDirectory: tlsDirectory, Listen: "127.0.0.1:0", Join: c.Addresses(),
+			Registry:     statemachine.NewRegistry(),
 			ReplicaCount: shard.DefaultReplicaCount, RepairDelay: time.Minute, CacheBytes: 16 << 20,
 		}
 		change(&config)

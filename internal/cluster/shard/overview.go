@@ -56,7 +56,8 @@ type NodeOverview struct {
 	activeVersion   int
 	// IsStorageStalled is set if Overview.Problems says that the node's disk is blocked.
 	IsStorageStalled bool `json:"-"`
-	// HasExpiredCertificate is set if the node runs, and either end of the connection to it finds the other's certificate expired.
+	// HasExpiredCertificate is set if the node runs, and either end of the connection to it finds the other's certificate
+	// expired.
 	HasExpiredCertificate bool `json:"-"`
 }
 
@@ -71,7 +72,8 @@ func FetchOverview(ctx context.Context, router *membership.Router) *Overview {
 			reachable = append(reachable, report.Node)
 		}
 	}
-	checks := membership.CallNodes(ctx, router, reachable, healthCheckTimeout, checkHealthMethod, &healthRequest{Leaders: leaders, Running: reachable})
+	checks := membership.CallNodes(ctx, router, reachable, healthCheckTimeout, checkHealthMethod,
+		&healthRequest{Leaders: leaders, Running: reachable})
 	overview := &Overview{
 		IsHealthy:      true,
 		Problems:       []string{},
@@ -86,7 +88,10 @@ func FetchOverview(ctx context.Context, router *membership.Router) *Overview {
 	}
 	for _, report := range reports {
 		member := topology.GetMember(report.Node)
-		node := NodeOverview{ID: member.ID, Address: member.Address, Zone: member.Zone, State: member.State.String(), ReplicaCount: topology.CountReplicas(member.ID)}
+		node := NodeOverview{
+			ID: member.ID, Address: member.Address, Zone: member.Zone, State: member.State.String(),
+			ReplicaCount: topology.CountReplicas(member.ID),
+		}
 		if member.IsDrained {
 			node.State = "drained"
 		}
@@ -102,7 +107,8 @@ func FetchOverview(ctx context.Context, router *membership.Router) *Overview {
 	}
 	leaderlessCount := len(topology.Shards) - len(leaders)
 	overview.AddProblem(leaderlessCount > 0, "shards without a leader: %d", leaderlessCount)
-	overview.AddProblem(overview.UnhealthyCount > leaderlessCount, "shards with a replica that is down, behind or moving: %d", overview.UnhealthyCount-leaderlessCount)
+	overview.AddProblem(overview.UnhealthyCount > leaderlessCount,
+		"shards with a replica that is down, behind or moving: %d", overview.UnhealthyCount-leaderlessCount)
 	return overview
 }
 
@@ -113,7 +119,9 @@ func (o *Overview) AddProblem(isPresent bool, format string, arguments ...any) {
 	}
 }
 
-func (o *Overview) addReachableNode(node NodeOverview, member *membership.Member, report *placement.NodeReport, check membership.Reply[nodeHealth]) {
+func (o *Overview) addReachableNode(
+	node NodeOverview, member *membership.Member, report *placement.NodeReport, check membership.Reply[nodeHealth],
+) {
 	health := check.Response
 	if check.Err != nil {
 		health = &nodeHealth{Problems: []string{"its health is unknown: " + check.Err.Error()}}
@@ -131,7 +139,8 @@ func (o *Overview) addReachableNode(node NodeOverview, member *membership.Member
 	}
 	if report.IsSlow {
 		node.Health = "slow"
-		o.AddProblem(true, "gateway %d is slow: it answers its peers, or writes to its disk, much later than the others do", node.ID)
+		o.AddProblem(true,
+			"gateway %d is slow: it answers its peers, or writes to its disk, much later than the others do", node.ID)
 	}
 	o.Nodes = append(o.Nodes, node)
 }
@@ -145,9 +154,11 @@ func (o *Overview) addUnreachableNode(node NodeOverview, member *membership.Memb
 			node.Health = "lost"
 		}
 		// Once its replicas are rebuilt elsewhere, no data depends on the node.
-		o.AddProblem(node.ReplicaCount > 0 || lacksReplicas && member.State == membership.StateActive, "gateway %d does not answer", node.ID)
+		o.AddProblem(node.ReplicaCount > 0 ||
+			lacksReplicas && member.State == membership.StateActive, "gateway %d does not answer", node.ID)
 		node.HasExpiredCertificate = rpc.IsClockRefusal(err)
-		o.AddProblem(node.HasExpiredCertificate && node.ReplicaCount > 0, "gateway %d runs, but its certificate has expired or a clock is wrong: %v", node.ID, err)
+		o.AddProblem(node.HasExpiredCertificate &&
+			node.ReplicaCount > 0, "gateway %d runs, but its certificate has expired or a clock is wrong: %v", node.ID, err)
 	}
 	o.Nodes = append(o.Nodes, node)
 }
@@ -169,7 +180,9 @@ func (n NodeOverview) FormatVersion() string {
 }
 
 // fetchReports returns the reply of each node, and the report of each shard's newest leader.
-func fetchReports(ctx context.Context, router *membership.Router, nodes []membership.NodeID) ([]membership.Reply[placement.NodeReport], []placement.ShardReport) {
+func fetchReports(
+	ctx context.Context, router *membership.Router, nodes []membership.NodeID,
+) ([]membership.Reply[placement.NodeReport], []placement.ShardReport) {
 	replies := membership.CallNodes(ctx, router, nodes, reportTimeout, fetchReportMethod, &wire.Empty{})
 	leaders := map[statemachine.ShardID]placement.ShardReport{}
 	for _, reply := range replies {
@@ -185,13 +198,15 @@ func fetchReports(ctx context.Context, router *membership.Router, nodes []member
 	return replies, slices.Collect(maps.Values(leaders))
 }
 
-// countUnhealthyShards returns the number of shards that have no leader, or a replica that is missing, moving, down or behind.
+// countUnhealthyShards returns the number of shards that have no leader, or a replica that is missing, moving, down or
+// behind.
 func countUnhealthyShards(topology *membership.Topology, leaders []placement.ShardReport) int {
 	planned := topology.Clone() // includes the moves that the controller is about to start
 	placement.Plan(planned)
 	count := len(topology.Shards)
 	for _, shard := range leaders {
-		if expected := planned.Shards[shard.Shard]; shard.IsHealthy && expected.IsSettled() && slices.Equal(shard.Voters, expected.Replicas) &&
+		if expected := planned.Shards[shard.Shard]; shard.IsHealthy && expected.IsSettled() &&
+			slices.Equal(shard.Voters, expected.Replicas) &&
 			len(shard.Voters) >= topology.GetTargetReplicaCount() {
 			count--
 		}

@@ -70,7 +70,9 @@ func (t *readLeaseTable) addPreviewed(command previewedCommand) bool {
 }
 
 // grantPreviewLease leases scope as it is after the unapplied changes. It runs within the read that lacks them.
-func (t *readLeaseTable) grantPreviewLease(scope statemachine.Scope, expiry time.Duration, unapplied []statemachine.Scope) ReadLease {
+func (t *readLeaseTable) grantPreviewLease(
+	scope statemachine.Scope, expiry time.Duration, unapplied []statemachine.Scope,
+) ReadLease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now, changeCount := clock.Now(), 0
@@ -86,7 +88,9 @@ func (t *readLeaseTable) grantPreviewLease(scope statemachine.Scope, expiry time
 }
 
 // AwaitStored returns once this node has stored an uncommitted command of shard that contains tag.
-func (n *Node) AwaitStored(ctx context.Context, shard statemachine.ShardID, tag []byte) (*replication.StoredEntry, error) {
+func (n *Node) AwaitStored(
+	ctx context.Context, shard statemachine.ShardID, tag []byte,
+) (*replication.StoredEntry, error) {
 	return n.runtime.AwaitStored(ctx, shard, tag)
 }
 
@@ -94,7 +98,8 @@ func (n *Node) AwaitStored(ctx context.Context, shard statemachine.ShardID, tag 
 // whether the caller may reveal them, on condition that a majority of stored.Voters stores the same entry.
 // If so, it tries to lease the View.Scope that inspect sets until leaseExpiry, which is on clock.Now.
 func (l *Leader) PreviewCommand(
-	ctx context.Context, stored *replication.StoredEntry, leaseExpiry time.Duration, inspect func(*statemachine.View, wire.Message),
+	ctx context.Context, stored *replication.StoredEntry, leaseExpiry time.Duration,
+	inspect func(*statemachine.View, wire.Message),
 ) (lease ReadLease, mayReveal bool) {
 	if stored.Done == nil || stored.Term != l.Term {
 		return lease, false
@@ -117,7 +122,8 @@ func (l *Leader) PreviewCommand(
 		if len(faults) > 0 {
 			return
 		}
-		if mayReveal = l.readLeases.addPreviewed(previewedCommand{last.txn.ChangedScopes, stored.Done}); mayReveal && canLease {
+		if mayReveal = l.readLeases.addPreviewed(previewedCommand{last.txn.ChangedScopes, stored.Done}); mayReveal &&
+			canLease {
 			lease = l.readLeases.grantPreviewLease(after.Scope, leaseExpiry, changed)
 		}
 	})

@@ -26,15 +26,17 @@ const changedScope, otherScope = 1, 2
 func makePayloadKey(scope uint64) []byte { return kv.MakeKey(0xf1, scope) }
 
 func registerPayloads(registry *statemachine.Registry) {
-	storePayload.Handle(registry, func(txn *statemachine.Txn, request *statemachine.Envelope) (*statemachine.Envelope, error) {
-		txn.RecordChange(statemachine.Scope(request.Sequence))
-		txn.Set(makePayloadKey(request.Sequence), request.Payload)
-		return request, nil
-	})
-	readPayload.Handle(registry, func(view *statemachine.View, request *statemachine.Envelope) (*statemachine.Envelope, error) {
-		view.Scope = statemachine.Scope(request.Sequence)
-		return &statemachine.Envelope{Payload: view.Get(makePayloadKey(request.Sequence))}, nil
-	})
+	storePayload.Handle(registry,
+		func(txn *statemachine.Txn, request *statemachine.Envelope) (*statemachine.Envelope, error) {
+			txn.RecordChange(statemachine.Scope(request.Sequence))
+			txn.Set(makePayloadKey(request.Sequence), request.Payload)
+			return request, nil
+		})
+	readPayload.Handle(registry,
+		func(view *statemachine.View, request *statemachine.Envelope) (*statemachine.Envelope, error) {
+			view.Scope = statemachine.Scope(request.Sequence)
+			return &statemachine.Envelope{Payload: view.Get(makePayloadKey(request.Sequence))}, nil
+		})
 }
 
 // checkUncommittedPreview reports false if the isolated leader lost its lease too early to tell.

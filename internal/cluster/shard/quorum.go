@@ -44,7 +44,9 @@ func (n *Node) serveListSurvivors(context.Context, *rpc.Conn, *wire.Empty) (*sur
 	ends, err := n.runtime.ListLogEnds()
 	list := &survivorList{Topology: n.router.Topology()}
 	for _, end := range ends {
-		survivor := Survivor{Shard: end.Group, Node: n.ID(), Replica: end.Replica, Term: end.Term, Index: end.Index, Voters: end.Voters}
+		survivor := Survivor{
+			Shard: end.Group, Node: n.ID(), Replica: end.Replica, Term: end.Term, Index: end.Index, Voters: end.Voters,
+		}
 		if end.LastCommand != nil {
 			survivor.LastCommandTime = int64(binary.BigEndian.Uint64(end.LastCommand[commandTimeOffset:]))
 		}
@@ -58,7 +60,9 @@ func (n *Node) serveListSurvivors(context.Context, *rpc.Conn, *wire.Empty) (*sur
 func (n *Node) serveForceQuorum(ctx context.Context, _ *rpc.Conn, survivor *Survivor) (*wire.Empty, error) {
 	var command []byte
 	if survivor.Shard != statemachine.SystemShard {
-		command = encodeCommand(statemachine.Suspend.ID, n.ShardCount(), &statemachine.Suspension{IsBehind: true, LastCommandTime: survivor.LastCommandTime})
+		command = encodeCommand(statemachine.Suspend.ID, n.ShardCount(), &statemachine.Suspension{
+			IsBehind: true, LastCommandTime: survivor.LastCommandTime,
+		})
 	}
 	return nil, n.runtime.ForceSoleVoter(ctx, survivor.Shard, command)
 }
@@ -71,9 +75,11 @@ func (c Client) PlanQuorums(ctx context.Context, lost []membership.NodeID) (*Quo
 	known := c.Topology()
 	replies := membership.CallNodes(ctx, c.Router, known.ListNodes(), survivorTimeout, listSurvivorsMethod, &wire.Empty{})
 	for index := range replies { // One slow handshake must not suggest that a gateway is lost.
-		for attempt := 1; attempt < maxSurvivorAttemptCount && replies[index].Err != nil && !slices.Contains(lost, replies[index].Node); attempt++ {
+		for attempt := 1; attempt < maxSurvivorAttemptCount && replies[index].Err != nil &&
+			!slices.Contains(lost, replies[index].Node); attempt++ {
 			time.Sleep(survivorRetryDelay)
-			replies[index] = membership.CallNodes(ctx, c.Router, []membership.NodeID{replies[index].Node}, survivorTimeout, listSurvivorsMethod, &wire.Empty{})[0]
+			replies[index] = membership.CallNodes(ctx, c.Router, []membership.NodeID{replies[index].Node}, survivorTimeout,
+				listSurvivorsMethod, &wire.Empty{})[0]
 		}
 	}
 	for _, reply := range replies {
@@ -96,7 +102,8 @@ func (c Client) PlanQuorums(ctx context.Context, lost []membership.NodeID) (*Quo
 	for _, reply := range replies {
 		switch isLost := slices.Contains(lost, reply.Node); {
 		case reply.Err != nil && !isLost:
-			return nil, fmt.Errorf("gateway %d does not answer: start it or, if it is gone for good, name it in --lost: %w", reply.Node, reply.Err)
+			return nil, fmt.Errorf("gateway %d does not answer: start it or, if it is gone for good, name it in --lost: %w",
+				reply.Node, reply.Err)
 		case reply.Err == nil && isLost:
 			return nil, fmt.Errorf("gateway %d answers: leave it out of --lost, even if its disk is empty", reply.Node)
 		case reply.Err == nil:
@@ -106,7 +113,9 @@ func (c Client) PlanQuorums(ctx context.Context, lost []membership.NodeID) (*Quo
 		}
 	}
 	if len(replicas[statemachine.SystemShard]) == 0 {
-		return nil, fmt.Errorf("no gateway has a replica of shard %d, which holds the certificate authority: create a new cluster on the bucket", statemachine.SystemShard)
+		return nil,
+			fmt.Errorf("no gateway has a replica of shard %d, which holds the certificate authority: "+
+				"create a new cluster on the bucket", statemachine.SystemShard)
 	}
 	for shard := range replicas {
 		plan.addShard(statemachine.ShardID(shard), replicas[shard], lost)
@@ -116,13 +125,18 @@ func (c Client) PlanQuorums(ctx context.Context, lost []membership.NodeID) (*Quo
 
 func (p *QuorumPlan) addShard(shard statemachine.ShardID, replicas []Survivor, lost []membership.NodeID) {
 	nodes, placement := p.topology.ListNodes(), &p.topology.Shards[shard]
-	newest := slices.MaxFunc(append(replicas, Survivor{Shard: shard, Node: nodes[int(shard)%len(nodes)]}), func(left, right Survivor) int {
-		return cmp.Or(cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index))
+	newest := slices.MaxFunc(append(replicas, Survivor{Shard: shard, Node: nodes[int(shard)%len(nodes)]}),
+		func(left, right Survivor) int {
+			return cmp.Or(cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index))
+		})
+	voters := slices.DeleteFunc(replicas, func(replica Survivor) bool {
+		return !slices.Contains(newest.Voters, replica.Replica)
 	})
-	voters := slices.DeleteFunc(replicas, func(replica Survivor) bool { return !slices.Contains(newest.Voters, replica.Replica) })
 	if len(voters) <= len(newest.Voters)/2 {
 		p.Survivors = append(p.Survivors, newest)
-		*placement = membership.Placement{Replicas: []membership.NodeID{newest.Node}, Voters: []membership.NodeID{newest.Node}, Leader: newest.Node}
+		*placement = membership.Placement{
+			Replicas: []membership.NodeID{newest.Node}, Voters: []membership.NodeID{newest.Node}, Leader: newest.Node,
+		}
 	} else if slices.Contains(lost, placement.Leader) {
 		placement.Leader = newest.Node
 	}

@@ -114,7 +114,8 @@ func newReadLeaseTable(previousExpiry time.Duration) *readLeaseTable {
 func (t *readLeaseTable) grantLease(scope statemachine.Scope, id uint64, now, duration time.Duration) ReadLease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.sweepScopesLocked(now); now < max(t.previousExpiry, t.scopes[scope].cooldownEnd) || len(t.listPreviewed(scope)) > 0 {
+	if t.sweepScopesLocked(now); now < max(t.previousExpiry, t.scopes[scope].cooldownEnd) ||
+		len(t.listPreviewed(scope)) > 0 {
 		return ReadLease{}
 	}
 	state := t.scopes[scope]
@@ -149,7 +150,9 @@ func (t *readLeaseTable) addLeaseLocked(
 ) ReadLease {
 	state := t.scopes[scope]
 	granted := leaseExpiry{id, now + min(duration, statemachine.MaxReadLease), previewedChangeCount}
-	state.leases = append(slices.DeleteFunc(state.leases, func(lease leaseExpiry) bool { return lease.time <= now }), granted)
+	state.leases = append(slices.DeleteFunc(state.leases, func(lease leaseExpiry) bool {
+		return lease.time <= now
+	}), granted)
 	t.scopes[scope] = state
 	readLeaseCount.Inc()
 	return ReadLease{Scope: scope, ID: id}

@@ -54,7 +54,8 @@ func (m *stateMachine) Apply(state kv.Txn, position replication.Position, comman
 	result := m.runEncodedCommand(state, position, command)
 	for _, defect := range result.txn.Defects {
 		defectCount.Inc()
-		slog.Error("a command was rejected because of a bug", "shard", position.Group, "index", position.Index, "error", defect)
+		slog.Error("a command was rejected because of a bug", "shard", position.Group, "index", position.Index,
+			"error", defect)
 	}
 	return result
 }

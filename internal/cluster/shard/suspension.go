@@ -12,7 +12,8 @@ import (
 // statemachine.SuspensionChanged replaces the Leader.
 func (l *Leader) startService() bool {
 	defer close(l.started)
-	_ = l.ReadLocal(func(view *statemachine.View) { l.isServing.Store(statemachine.GetSuspension(view) == nil) }) // fails only as the term ends
+	// fails only as the term ends
+	_ = l.ReadLocal(func(view *statemachine.View) { l.isServing.Store(statemachine.GetSuspension(view) == nil) })
 	return l.isServing.Load()
 }
 
@@ -32,6 +33,8 @@ func (l *Leader) newSuspendedError() error {
 type RecoveryCaller struct{ *Leader }
 
 // Call implements statemachine.Caller.
-func (c RecoveryCaller) Call(ctx context.Context, _ statemachine.ShardID, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
+func (c RecoveryCaller) Call(
+	ctx context.Context, _ statemachine.ShardID, id statemachine.OperationID, request wire.Message,
+) (wire.Message, error) {
 	return c.runCommand(ctx, id, request, false)
 }

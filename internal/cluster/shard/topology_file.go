@@ -75,7 +75,8 @@ func (n *Node) saveTopologyFiles(topology *membership.Topology) error {
 func (n *Node) saveTopologyCopy(topology *membership.Topology) {
 	if err := SaveTopology(n.config.TLSDirectory, n.ID(), topology); err != nil {
 		n.copyWarning.Do(func() {
-			slog.Warn("cannot save the topology in --tls-dir; set --join, so that an empty or old --data-dir does not run alone", "error", err)
+			slog.Warn("cannot save the topology in --tls-dir; set --join, so that an empty or old --data-dir does not run alone",
+				"error", err)
 		})
 	}
 }
@@ -104,11 +105,14 @@ func (n *Node) findNewerTopology(ctx context.Context, stored *membership.Topolog
 // fetchJoinTopology waits for the Topology of a node of --join, and returns nil if there is none. The last node of
 // a cluster still names the removed nodes that it joined, so their addresses get only removedNodeTimeout to answer.
 func (n *Node) fetchJoinTopology(ctx context.Context, stored *membership.Topology) (*membership.Topology, error) {
-	addresses := slices.DeleteFunc(slices.Clone(n.config.Join), func(address string) bool { return address == n.config.Advertise })
+	addresses := slices.DeleteFunc(slices.Clone(n.config.Join), func(address string) bool {
+		return address == n.config.Advertise
+	})
 	if len(addresses) == 0 {
 		return nil, nil
 	}
-	slog.Warn("--data-dir knows no other replica, so it can be an old copy: waiting for a node of --join", "addresses", addresses)
+	slog.Warn("--data-dir knows no other replica, so it can be an old copy: waiting for a node of --join",
+		"addresses", addresses)
 	connectCtx := ctx
 	isUnknown := func(address string) bool {
 		return !slices.ContainsFunc(stored.Members, func(member membership.Member) bool { return member.Address == address })

@@ -18,7 +18,9 @@ func TestLossOfThreeOfSevenZonesStopsNoShard(t *testing.T) {
 	c := shardtest.Start(t, shardtest.Options{NodeCount: 7, ShardCount: 2, Configure: func(config *shard.Config) {
 		config.Zone = filepath.Base(filepath.Dir(config.DataDirectory))
 	}})
-	require.Eventually(t, func() bool { return c.Node(7).Router().Topology().GetTargetReplicaCount() == 7 }, time.Minute, 20*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return c.Node(7).Router().Topology().GetTargetReplicaCount() == 7
+	}, time.Minute, 20*time.Millisecond)
 	c.WaitUntilHealthy()
 	for id := membership.NodeID(1); id <= 3; id++ {
 		c.IsolateNode(id)

@@ -115,7 +115,8 @@ func registerMailbox(registry *Registry) {
 	DrainDirtySets.Handle(registry, registry.drainDirtySets)
 }
 
-// compactPayload encodes a large message again. Cluster version 2 has stored messages that no command can carry in their encoding.
+// compactPayload encodes a large message again. Cluster version 2 has stored messages that no command can carry in
+// their encoding.
 func (r *Registry) compactPayload(envelope *Envelope) {
 	if len(envelope.Payload) <= maxDeliveryBytes {
 		return
@@ -155,7 +156,8 @@ func applyDelivery(txn *Txn, delivery *Delivery) (*OutboxPosition, error) {
 		}
 		if err != nil {
 			// A retry would fail in the same way, and block every later message of the source.
-			txn.Defects = append(txn.Defects, fmt.Errorf("skipped message %d from shard %d: %w", envelope.Sequence, delivery.Source, err))
+			txn.Defects = append(txn.Defects,
+				fmt.Errorf("skipped message %d from shard %d: %w", envelope.Sequence, delivery.Source, err))
 			kv.SetRecord(txn, kv.MakeKey(tableSkipped, uint64(delivery.Source), envelope.Sequence), &envelope)
 		}
 		received++
@@ -203,7 +205,8 @@ func trimOutbox(txn *Txn, position *OutboxPosition) (*wire.Empty, error) {
 	key := kv.MakeKey(tableTrimmed, uint64(position.Target))
 	trimmed := kv.GetUint64(txn, key)
 	if sent := kv.GetUint64(txn, kv.MakeKey(tableSent, uint64(position.Target))); position.Sequence > sent {
-		return nil, status.Errorf(status.InvalidArgument, "sequence %d exceeds the %d messages sent to shard %d", position.Sequence, sent, position.Target)
+		return nil, status.Errorf(status.InvalidArgument, "sequence %d exceeds the %d messages sent to shard %d",
+			position.Sequence, sent, position.Target)
 	}
 	for ; trimmed < position.Sequence; trimmed++ {
 		txn.Delete(kv.MakeKey(tableOutbox, uint64(position.Target), trimmed+1))

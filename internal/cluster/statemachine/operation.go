@@ -50,7 +50,9 @@ type Operation[Request, Response any] struct {
 }
 
 // Call runs the operation on shard, with the guarantees of Caller.
-func (o Operation[Request, Response]) Call(ctx context.Context, caller Caller, shard ShardID, request *Request) (*Response, error) {
+func (o Operation[Request, Response]) Call(
+	ctx context.Context, caller Caller, shard ShardID, request *Request,
+) (*Response, error) {
 	response, err := caller.Call(ctx, shard, o.ID, wire.AsMessage(request))
 	if err != nil {
 		return nil, err
@@ -157,7 +159,9 @@ func (q Query[Request, Response]) Handle(registry *Registry, read func(*View, *R
 	q.addHandler(registry).Read = eraseTypes(read)
 }
 
-func eraseTypes[State, Request, Response any](run func(State, *Request) (*Response, error)) func(State, wire.Message) (wire.Message, error) {
+func eraseTypes[State, Request, Response any](
+	run func(State, *Request) (*Response, error),
+) func(State, wire.Message) (wire.Message, error) {
 	return func(state State, request wire.Message) (wire.Message, error) {
 		response, err := run(state, any(request).(*Request))
 		if err != nil {

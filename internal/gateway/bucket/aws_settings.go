@@ -25,7 +25,8 @@ type awsSettings struct {
 func (c *Config) loadAWSSettings(ctx context.Context) error {
 	region := c.Region
 	load := func(ctx context.Context) (aws.Config, error) {
-		return awsconfig.LoadDefaultConfig(ctx, awsconfig.WithRegion(region), awsconfig.WithHTTPClient(awshttp.NewBuildableClient()))
+		return awsconfig.LoadDefaultConfig(ctx, awsconfig.WithRegion(region),
+			awsconfig.WithHTTPClient(awshttp.NewBuildableClient()))
 	}
 	loaded, err := load(ctx)
 	if err != nil {

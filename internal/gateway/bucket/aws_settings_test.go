@@ -18,7 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const profileFormat = "[default]\nregion = us-east-1\naws_access_key_id = key\naws_secret_access_key = secret\naws_session_token = %s\n"
+const profileFormat = "[default]\nregion = us-east-1\naws_access_key_id = key\naws_secret_access_key = " +
+	"secret\naws_session_token = %s\n"
 
 // useProfile makes profile the only source of AWS settings, and returns its path.
 func useProfile(t *testing.T, profile string) string {
@@ -44,11 +45,14 @@ func TestFIPSEndpointIsResolved(t *testing.T) {
 }
 
 func TestServiceEndpointIsReachedWithCABundleThroughProxy(t *testing.T) {
-	server := httptest.NewTLSServer(addRequestID(func(writer http.ResponseWriter, _ *http.Request) { setObjectHeaders(writer) }))
+	server := httptest.NewTLSServer(addRequestID(func(writer http.ResponseWriter, _ *http.Request) {
+		setObjectHeaders(writer)
+	}))
 	defer server.Close()
 	var tunnelCount atomic.Int32
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		assert.Equal(t, "CONNECT "+server.Listener.Addr().String()+" Basic YTpi", request.Method+" "+request.Host+" "+request.Header.Get("Proxy-Authorization"))
+		assert.Equal(t, "CONNECT "+server.Listener.Addr().String()+" Basic YTpi",
+			request.Method+" "+request.Host+" "+request.Header.Get("Proxy-Authorization"))
 		tunnelCount.Add(1)
 		upstream, err := net.Dial("tcp", server.Listener.Addr().String())
 		require.NoError(t, err)
@@ -63,14 +67,17 @@ func TestServiceEndpointIsReachedWithCABundleThroughProxy(t *testing.T) {
 	defer proxy.Close()
 	useProfile(t, fmt.Sprintf(profileFormat, "token"))
 	t.Setenv("AWS_ENDPOINT_URL_S3", server.URL)
-	t.Setenv("AWS_CA_BUNDLE", writeTestFile(t, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))))
+	t.Setenv("AWS_CA_BUNDLE",
+		writeTestFile(t, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))))
 
 	client, err := Open(t.Context(), Config{Bucket: "claims"})
 	require.NoError(t, err)
 	defer client.Close()
 	require.Equal(t, server.Listener.Addr().String(), client.store.pool.address.Host)
 	// HTTPS_PROXY never applies to a loopback address.
-	client.store.pool.proxy = &url.URL{Scheme: "http", Host: proxy.Listener.Addr().String(), User: url.UserPassword("a", "b")}
+	client.store.pool.proxy = &url.URL{
+		Scheme: "http", Host: proxy.Listener.Addr().String(), User: url.UserPassword("a", "b"),
+	}
 	for range 2 {
 		_, err = client.Head(t.Context(), "a", "")
 		require.NoError(t, err)
@@ -101,7 +108,8 @@ func TestExpiredCredentialsAreReloadedAndHeadIsRetried(t *testing.T) {
 
 func TestCredentialsAreRefreshedBeforeExpiry(t *testing.T) {
 	expiry := time.Now().Add(time.Hour).UTC().Truncate(time.Second)
-	document := fmt.Sprintf(`{"Version": 1, "AccessKeyId": "key", "SecretAccessKey": "secret", "Expiration": %q}`, expiry.Format(time.RFC3339))
+	document := fmt.Sprintf(`{"Version": 1, "AccessKeyId": "key", "SecretAccessKey": "secret", "Expiration": %q}`,
+		expiry.Format(time.RFC3339))
 	useProfile(t, "[default]\nregion = us-east-1\ncredential_process = cat "+writeTestFile(t, document)+"\n")
 	var config Config
 	require.NoError(t, config.loadAWSSettings(t.Context()))
@@ -115,7 +123,8 @@ func TestSlowListingCompletes(t *testing.T) {
 	client, _ := openMockClient(t, func(writer http.ResponseWriter, request *http.Request) {
 		select {
 		case <-time.After(retriedTimeout<<(maxAttemptCount-1) + time.Second):
-			fmt.Fprint(writer, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>served/a</Key></Contents></ListBucketResult>")
+			fmt.Fprint(writer,
+				"<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>served/a</Key></Contents></ListBucketResult>")
 		case <-request.Context().Done():
 		}
 	})

@@ -15,8 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const cannedResponse = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nContent-Type: application/pdf\r\nETag: \"9b2cf535f27731c974343645a3985328\"\r\n" +
-	"Last-Modified: Thu, 07 Jan 2027 18:49:27 GMT\r\nX-Amz-Version-Id: 3HL4kqtJlcpXroDTDmJ.rmSpXd3dIbrH\r\nX-Amz-Request-Id: 4442587FB7D0A2F9\r\n\r\n"
+const cannedResponse = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nContent-Type: application/pdf\r\nETag: " +
+	"\"9b2cf535f27731c974343645a3985328\"\r\n" +
+	"Last-Modified: Thu, 07 Jan 2027 18:49:27 GMT\r\nX-Amz-Version-Id: " +
+	"3HL4kqtJlcpXroDTDmJ.rmSpXd3dIbrH\r\nX-Amz-Request-Id: 4442587FB7D0A2F9\r\n\r\n"
 
 // startCannedServer returns the URL of a server that answers every request with cannedResponse.
 func startCannedServer(b *testing.B) string {
@@ -49,7 +51,9 @@ func BenchmarkRequest(b *testing.B) {
 	ctx, config := b.Context(), makeTestConfig(startCannedServer(b))
 	client, err := Open(ctx, config)
 	require.NoError(b, err)
-	sdk := s3.New(s3.Options{Region: config.Region, BaseEndpoint: &config.Endpoint, UsePathStyle: true, Credentials: config.Credentials})
+	sdk := s3.New(s3.Options{
+		Region: config.Region, BaseEndpoint: &config.Endpoint, UsePathStyle: true, Credentials: config.Credentials,
+	})
 	key, body := "claims/north/2027/123456/scan.pdf", make([]byte, 4096)
 	for name, send := range map[string]func() (any, error){
 		"Head": func() (any, error) { return client.Head(ctx, key, "") },
@@ -91,9 +95,11 @@ func measureRequests(b *testing.B, name string, send func(context.Context) error
 func BenchmarkDecodePage(b *testing.B) {
 	body := []byte(`<?xml version="1.0" encoding="UTF-8"?><ListVersionsResult><EncodingType>url</EncodingType>`)
 	for index := range 1000 {
-		body = fmt.Appendf(body, "<Version><Key>claims/north/2027/%06d/scan.pdf</Key><VersionId>3HL4kqtJlcpXroDTDmJ.rmSpXd3dIbrH</VersionId>"+
-			"<IsLatest>true</IsLatest><LastModified>2027-01-07T18:49:27.000Z</LastModified><ETag>&quot;9b2cf535f27731c974343645a3985328&quot;</ETag>"+
-			"<Size>700000</Size><StorageClass>STANDARD</StorageClass><Owner><ID>owner</ID></Owner></Version>", index)
+		body = fmt.Appendf(body,
+			"<Version><Key>claims/north/2027/%06d/scan.pdf</Key><VersionId>3HL4kqtJlcpXroDTDmJ.rmSpXd3dIbrH</VersionId>"+
+				"<IsLatest>true</IsLatest><LastModified>2027-01-07T18:49:27.000Z</LastModified>"+
+				"<ETag>&quot;9b2cf535f27731c974343645a3985328&quot;</ETag>"+
+				"<Size>700000</Size><StorageClass>STANDARD</StorageClass><Owner><ID>owner</ID></Owner></Version>", index)
 	}
 	body = append(body, "</ListVersionsResult>"...)
 	for b.Loop() {

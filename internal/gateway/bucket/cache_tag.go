@@ -5,8 +5,9 @@ import (
 	"regexp"
 )
 
-// MinIO appends a tag to NextKeyMarker that names a cached listing. Callers compare that marker with keys, so the tag is removed.
-// After a marker without a tag, MinIO counts some of the keys before it toward the limit, and then reports the page as the last.
+// MinIO appends a tag to NextKeyMarker that names a cached listing. Callers compare that marker with keys, so the tag
+// is removed. After a marker without a tag, MinIO counts some of the keys before it toward the limit, and then reports
+// the page as the last.
 
 // newCacheTag asks for a new cached listing, which is complete.
 const newCacheTag = "[minio_cache:v2,return:]"
@@ -26,11 +27,14 @@ func (p *Page) removeCacheTag() {
 func (c *Client) fetchPageAfter(ctx context.Context, request *request, name, marker string) (*Page, error) {
 	request.addQuery(name, c.config.Prefix+marker)
 	page, err := c.fetchPage(ctx, request)
-	if capabilities := c.getListingCapabilities(); err != nil || page.IsTruncated || capabilities == nil || capabilities.UntaggedKeyMarkers || c.config.Prefix+marker == "" {
+	if capabilities := c.getListingCapabilities(); err != nil || page.IsTruncated || capabilities == nil ||
+		capabilities.UntaggedKeyMarkers || c.config.Prefix+marker == "" {
 		return page, err
 	}
 	confirmation := *request
-	confirmation.query = append(request.query[:len(request.query)-1:len(request.query)-1], field{name, c.config.Prefix + marker + newCacheTag})
+	confirmation.query = append(request.query[:len(request.query)-1:len(request.query)-1], field{
+		name, c.config.Prefix + marker + newCacheTag,
+	})
 	return c.fetchPage(ctx, &confirmation)
 }
 

@@ -52,12 +52,14 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 	flags.StringVar(&config.Region, "region", "", "region of the bucket (default from the AWS configuration)")
 	flags.StringVar(&config.Bucket, "bucket", "", "`name` of the bucket, which must have versioning enabled")
 	flags.StringVar(&config.Prefix, "prefix", "", "serve only the keys under this `prefix`")
-	flags.StringVar(&config.Encryption.Method, "sse", "", "server-side encryption `method` to request: AES256, aws:kms or aws:kms:dsse (default the bucket's)")
+	flags.StringVar(&config.Encryption.Method, "sse", "",
+		"server-side encryption `method` to request: AES256, aws:kms or aws:kms:dsse (default the bucket's)")
 	flags.StringVar(&config.Encryption.KMSKeyID, "sse-kms-key-id", "", "`id` of the KMS key for objects that have none")
 	flags.Var(markerModeFlag{&config.UnknownMarkerMode}, "unknown-marker-mode",
 		"octal mode of a directory whose marker an object client wrote to SeaweedFS, which drops the stated one")
 	flags.StringVar(&config.QueueURL, "queue-url", "", "`URL` of the SQS queue that receives the bucket's events")
-	flags.StringVar(&config.WebhookListen, "webhook-listen", "", "`address` on which to accept the bucket's events by HTTP POST")
+	flags.StringVar(&config.WebhookListen, "webhook-listen", "",
+		"`address` on which to accept the bucket's events by HTTP POST")
 	flags.StringVar(&config.WebhookTokenFile, "webhook-token-file", "", "`file` with the bearer token of the webhook")
 }
 
@@ -110,7 +112,9 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{config: config, bucketPath: strings.TrimSuffix(bucketURL.Path, "/"), previousCapabilities: loadCapabilities(&config)}
+	client := &Client{
+		config: config, bucketPath: strings.TrimSuffix(bucketURL.Path, "/"), previousCapabilities: loadCapabilities(&config),
+	}
 	if client.store, err = newEndpoint(bucketURL, "s3", config); err != nil {
 		return nil, err
 	}
@@ -168,7 +172,10 @@ func (c *Client) Close() {
 
 // newRequest returns a request for the object at key.
 func (c *Client) newRequest(operation *operation, key string) *request {
-	return &request{operation: operation, subject: key, path: c.bucketPath + "/" + c.config.Prefix + key, refusal: c.checkLiteralKey(operation, key)}
+	return &request{
+		operation: operation, subject: key, path: c.bucketPath + "/" + c.config.Prefix + key,
+		refusal: c.checkLiteralKey(operation, key),
+	}
 }
 
 // newBucketRequest returns a request for the bucket itself.

@@ -91,10 +91,14 @@ func TestCredentialChainReadsProfile(t *testing.T) {
 		setObjectHeaders(writer)
 		headers <- request.Header
 	})
-	path := writeTestFile(t, "[profile gateway]\nregion = eu-west-3\naws_access_key_id = PROFILEKEY\naws_secret_access_key = s\naws_session_token = session\n")
+	path := writeTestFile(t,
+		"[profile gateway]\nregion = eu-west-3\naws_access_key_id = PROFILEKEY\naws_secret_access_key = "+
+			"s\naws_session_token = session\n")
 	for name, value := range map[string]string{
-		"AWS_CONFIG_FILE": path, "AWS_SHARED_CREDENTIALS_FILE": path + ".absent", "AWS_PROFILE": "gateway", "AWS_EC2_METADATA_DISABLED": "true",
-		"AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": "", "AWS_WEB_IDENTITY_TOKEN_FILE": "", "AWS_REGION": "", "AWS_DEFAULT_REGION": "",
+		"AWS_CONFIG_FILE": path, "AWS_SHARED_CREDENTIALS_FILE": path + ".absent", "AWS_PROFILE": "gateway",
+		"AWS_EC2_METADATA_DISABLED": "true",
+		"AWS_ACCESS_KEY_ID":         "", "AWS_SECRET_ACCESS_KEY": "", "AWS_WEB_IDENTITY_TOKEN_FILE": "", "AWS_REGION": "",
+		"AWS_DEFAULT_REGION": "",
 	} {
 		t.Setenv(name, value)
 	}
@@ -175,7 +179,9 @@ func TestCancelledWriteHasUnknownOutcomeOnlyIfSent(t *testing.T) {
 }
 
 func TestClosedIdleConnectionIsNotUsed(t *testing.T) {
-	client, server := openMockClient(t, func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("ETag", `"1"`) })
+	client, server := openMockClient(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("ETag", `"1"`)
+	})
 	_, err := client.Put(t.Context(), "a", nil, Condition{})
 	require.NoError(t, err)
 	server.CloseClientConnections()
@@ -222,7 +228,9 @@ func TestLineBreakInMetadataIsRefused(t *testing.T) {
 }
 
 func TestProbeRefusesUnsafeBuckets(t *testing.T) {
-	for versioning, expected := range map[string]string{"Suspended": "versioning status", "": "versioning status", "Enabled": "If-Match"} {
+	for versioning, expected := range map[string]string{
+		"Suspended": "versioning status", "": "versioning status", "Enabled": "If-Match",
+	} {
 		client, _ := openMockClient(t, func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("ETag", `"1"`)
 			fmt.Fprintf(writer, "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>", versioning)

@@ -33,15 +33,17 @@ func (c *Client) CanCopyParts(ctx context.Context, source *model.ObjectRef, meta
 	return err == nil && object.Refusal == nil && !object.Metadata.IsEncrypted(), err
 }
 
-// runCopyTest returns an error only for an outage: exports work without copies, so a test that keeps failing must not stop the gateway.
-// HTTP 500 is a result only if a plain write succeeds after it. The second round covers an outage that ended just before that write.
+// runCopyTest returns an error only for an outage: exports work without copies, so a test that keeps failing must not
+// stop the gateway. HTTP 500 is a result only if a plain write succeeds after it. The second round covers an outage
+// that ended just before that write.
 func (p *prober) runCopyTest(ctx context.Context, test func(context.Context) (bool, error)) (bool, error) {
 	for range 2 {
 		result, err := retryTest(ctx, func() (bool, error) { return test(ctx) })
 		if !IsTransient(err) {
 			return result, nil
 		}
-		if failure, isFailure := errors.AsType[*Error](err); isFailure && failure.HTTPStatus == http.StatusInternalServerError {
+		if failure, isFailure := errors.AsType[*Error](err); isFailure &&
+			failure.HTTPStatus == http.StatusInternalServerError {
 			_, err = p.replaceObject(ctx, nil)
 		}
 		if err != nil {

@@ -19,7 +19,8 @@ func isEncryptedWrite(request *http.Request) bool {
 	return request.Header.Get("X-Amz-Server-Side-Encryption") != ""
 }
 
-// probeFailingStore answers the requests that satisfy shouldFail with HTTP 500. Like a gateway, it repeats the probe after a transient error.
+// probeFailingStore answers the requests that satisfy shouldFail with HTTP 500. Like a gateway, it repeats the probe
+// after a transient error.
 func probeFailingStore(t *testing.T, shouldFail func(*http.Request) bool) bucket.Capabilities {
 	config := buckettest.MakeSimulatorConfig(s3simtest.Start(t, s3simtest.Options{}))
 	storeURL, err := url.Parse(config.Endpoint)
@@ -57,7 +58,8 @@ func TestOutageDuringTheProbeDisablesNoCopies(t *testing.T) {
 		capabilities := probeFailingStore(t, func(request *http.Request) bool {
 			return (isEncryptedWrite(request) || requestCount.Load() > 0) && requestCount.Add(1) <= outageLength
 		})
-		require.True(t, capabilities.CopiesEncryptedParts && capabilities.CopiesGzipBodies, "after an outage of %d requests: %+v", outageLength, capabilities)
+		require.True(t, capabilities.CopiesEncryptedParts &&
+			capabilities.CopiesGzipBodies, "after an outage of %d requests: %+v", outageLength, capabilities)
 		require.Greater(t, requestCount.Load(), outageLength)
 	}
 }

@@ -72,7 +72,9 @@ func (c *Client) Delete(ctx context.Context, key string, condition Condition) (m
 
 // retryUnreadableDelete follows a delete that failed with deleteErr. Amazon S3 refuses a condition on an
 // object that the caller may not read, so such an object is deleted as on a store without that condition.
-func (c *Client) retryUnreadableDelete(ctx context.Context, key string, condition Condition, deleteErr error) (model.VersionID, error) {
+func (c *Client) retryUnreadableDelete(
+	ctx context.Context, key string, condition Condition, deleteErr error,
+) (model.VersionID, error) {
 	if condition.Unconditional || !status.Is(deleteErr, status.PermissionDenied) {
 		return "", deleteErr
 	}
@@ -137,7 +139,9 @@ func (c *Client) removeVersion(ctx context.Context, key string, version model.Ve
 
 // DeleteObjects deletes up to MaxDeletionCount distinct keys, and returns a result for each. An error
 // applies to all of them. issuedAt is as in Condition.
-func (c *Client) DeleteObjects(ctx context.Context, deletions []Deletion, issuedAt time.Duration) ([]DeleteResult, error) {
+func (c *Client) DeleteObjects(
+	ctx context.Context, deletions []Deletion, issuedAt time.Duration,
+) ([]DeleteResult, error) {
 	capabilities, err := c.GetCapabilities()
 	if err != nil {
 		return nil, err
@@ -147,7 +151,8 @@ func (c *Client) DeleteObjects(ctx context.Context, deletions []Deletion, issued
 	var singleIndexes []int
 	batchResults := make(map[string]*DeleteResult, len(deletions))
 	for index, deletion := range deletions {
-		isRefused := c.isMarkerKey(deletion.Key) && !capabilities.DeletesMarkers || c.checkLiteralKey(deleteObject, deletion.Key) != nil
+		isRefused := c.isMarkerKey(deletion.Key) && !capabilities.DeletesMarkers ||
+			c.checkLiteralKey(deleteObject, deletion.Key) != nil
 		if key := c.config.Prefix + deletion.Key; capabilities.ConditionalBatchDelete && isXMLSafe(key) && !isRefused {
 			batch = append(batch, Deletion{key, deletion.ETag})
 			batchResults[key] = &results[index]
@@ -183,11 +188,15 @@ func (c *Client) DeleteObjects(ctx context.Context, deletions []Deletion, issued
 
 // isXMLSafe reports whether key survives XML 1.0, which cannot carry most control characters.
 func isXMLSafe(key string) bool {
-	return !strings.ContainsFunc(key, func(character rune) bool { return character < ' ' || character == 0xfffe || character == 0xffff })
+	return !strings.ContainsFunc(key, func(character rune) bool {
+		return character < ' ' || character == 0xfffe || character == 0xffff
+	})
 }
 
 // deleteBatch sends one DeleteObjects request. The keys of batch and results include the prefix.
-func (c *Client) deleteBatch(ctx context.Context, batch []Deletion, issuedAt time.Duration, results map[string]*DeleteResult) error {
+func (c *Client) deleteBatch(
+	ctx context.Context, batch []Deletion, issuedAt time.Duration, results map[string]*DeleteResult,
+) error {
 	body, err := xml.Marshal(struct {
 		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ Delete"`
 		Object  []Deletion
@@ -221,7 +230,9 @@ func (c *Client) deleteBatch(ctx context.Context, batch []Deletion, issuedAt tim
 	}
 	for _, failure := range document.Error {
 		request.subject = failure.Key
-		setResult(failure.Key, DeleteResult{Err: newServiceError(request, http.StatusOK, errorDocument{failure.Code, failure.Message})})
+		setResult(failure.Key, DeleteResult{
+			Err: newServiceError(request, http.StatusOK, errorDocument{failure.Code, failure.Message}),
+		})
 	}
 	for key, result := range results {
 		request.subject = key

@@ -85,10 +85,13 @@ func (d *dialer) openTunnel(ctx context.Context, stream net.Conn) (net.Conn, err
 		return nil, err
 	}
 	target := formatHostPort(d.address)
-	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: target}, Host: target, Header: http.Header{}}
+	request := &http.Request{
+		Method: http.MethodConnect, URL: &url.URL{Opaque: target}, Host: target, Header: http.Header{},
+	}
 	if user := d.proxy.User; user != nil {
 		password, _ := user.Password()
-		request.Header.Set("Proxy-Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
+		request.Header.Set("Proxy-Authorization",
+			"Basic "+base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
 	}
 	_ = stream.SetDeadline(time.Now().Add(dialTimeout)) // each exchange replaces it
 	if err := request.Write(stream); err != nil {

@@ -48,7 +48,8 @@ func (c *Client) hasObjects(ctx context.Context, prefix string) (bool, error) {
 }
 
 // isFirstObjectCurrent reports whether ListObjectsV2 of prefix starts with a marker, or with a key whose HEAD succeeds.
-// SeaweedFS also lists deleted objects from before versioning. It can omit current keys, so false does not mean that prefix is empty.
+// SeaweedFS also lists deleted objects from before versioning. It can omit current keys, so false does not mean that
+// prefix is empty.
 func (c *Client) isFirstObjectCurrent(ctx context.Context, prefix string) (bool, error) {
 	page, err := c.listObjects(ctx, ListRequest{Prefix: prefix, Limit: firstScanLength})
 	if err != nil || len(page.Versions) == 0 {
@@ -79,8 +80,9 @@ func (c *Client) rejectDirectory(ctx context.Context, object *Object) error {
 	return err
 }
 
-// sendWrite sends request under condition. A store with directories compares conditions with the ETag of its HEAD response,
-// also where rejectDirectory corrects that response. There a refused write is repeated, on condition of that ETag.
+// sendWrite sends request under condition. A store with directories compares conditions with the ETag of its HEAD
+// response, also where rejectDirectory corrects that response. There a refused write is repeated, on condition of that
+// ETag.
 func (c *Client) sendWrite(ctx context.Context, request *request, condition Condition) (*response, error) {
 	c.requireOwnership(request, condition)
 	repetition := *request
@@ -88,7 +90,8 @@ func (c *Client) sendWrite(ctx context.Context, request *request, condition Cond
 	request.addCondition(condition)
 	response, writeErr := c.store.send(ctx, request)
 	key := request.subject
-	if capabilities, _ := c.GetCapabilities(); capabilities.FlatKeys || !status.Is(writeErr, status.Stale) || condition.Unconditional {
+	if capabilities, _ := c.GetCapabilities(); capabilities.FlatKeys || !status.Is(writeErr, status.Stale) ||
+		condition.Unconditional {
 		return response, writeErr
 	}
 	head, err := c.store.send(ctx, c.newRequest(headObject, key))
@@ -118,7 +121,9 @@ func (c *Client) listAfter(ctx context.Context, query ListRequest) (*Page, error
 	}
 	page, err := c.listObjects(ctx, query)
 	if err == nil {
-		page.Versions = slices.DeleteFunc(page.Versions, func(version Version) bool { return startAfter != "" && version.Key == startAfter })
+		page.Versions = slices.DeleteFunc(page.Versions, func(version Version) bool {
+			return startAfter != "" && version.Key == startAfter
+		})
 	}
 	return page, err
 }
@@ -137,6 +142,8 @@ func (c *Client) listWithoutDirectories(ctx context.Context, query ListRequest) 
 	if err != nil {
 		return nil, err
 	}
-	page.Prefixes = slices.DeleteFunc(page.Prefixes, func(prefix string) bool { return slices.Contains(emptyPrefixes, prefix) })
+	page.Prefixes = slices.DeleteFunc(page.Prefixes, func(prefix string) bool {
+		return slices.Contains(emptyPrefixes, prefix)
+	})
 	return page, nil
 }

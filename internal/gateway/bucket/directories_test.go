@@ -38,7 +38,8 @@ func TestPrefixWithAListedCurrentKeyNeedsNoVersionListing(t *testing.T) {
 			_, _ = io.WriteString(writer, "<ListBucketResult>"+items+"</ListBucketResult>")
 			return
 		case prefix == "served/" && !query.Has("delimiter"):
-			items = fmt.Sprintf(currentVersion+deleteMarker+currentVersion, "served/current/", "served/deleted/", "served/omitted/")
+			items = fmt.Sprintf(currentVersion+deleteMarker+currentVersion, "served/current/", "served/deleted/",
+				"served/omitted/")
 		case prefix == "served/":
 			for _, name := range []string{"current", "deleted", "omitted"} {
 				items += "<CommonPrefixes><Prefix>served/" + name + "/</Prefix></CommonPrefixes>"

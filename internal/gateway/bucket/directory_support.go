@@ -12,7 +12,8 @@ import (
 
 // This file finds and refuses the changes of directories that a store cannot represent.
 
-// CheckDirectoryKey returns status.Unsupported if a store without Capabilities.ListsBelowObjects would not list a directory with the name of key.
+// CheckDirectoryKey returns status.Unsupported if a store without Capabilities.ListsBelowObjects would not list a
+// directory with the name of key.
 func (c *Client) CheckDirectoryKey(ctx context.Context, key string) error {
 	hasVersion := false
 	if err := c.ScanHistory(ctx, key, func(*Version) bool {
@@ -21,24 +22,30 @@ func (c *Client) CheckDirectoryKey(ctx context.Context, key string) error {
 	}); !hasVersion {
 		return err
 	}
-	return status.Errorf(status.Unsupported, "%q cannot be a directory, because the store lists nothing below a key that has versions: use another name, or delete those versions permanently", key)
+	return status.Errorf(status.Unsupported,
+		"%q cannot be a directory, because the store lists nothing below a key that has versions: use another name, "+
+			"or delete those versions permanently", key)
 }
 
-// CheckNameLength returns status.NameTooLong if the store cannot have a file or directory marker with the last component name.
-// MinIO appends markerSuffix to that of a marker, and SeaweedFS versionsSuffix to that of a file.
+// CheckNameLength returns status.NameTooLong if the store cannot have a file or directory marker with the last
+// component name. MinIO appends markerSuffix to that of a marker, and SeaweedFS versionsSuffix to that of a file.
 func (c *Client) CheckNameLength(name string, isDirectory bool) error {
 	capabilities := c.capabilities.Load()
-	if capabilities == nil || len(name) <= keymap.MaxPortableNameBytes || isDirectory && capabilities.LiteralMarkers || !isDirectory && capabilities.OrderedListings {
+	if capabilities == nil || len(name) <= keymap.MaxPortableNameBytes || isDirectory && capabilities.LiteralMarkers ||
+		!isDirectory && capabilities.OrderedListings {
 		return nil
 	}
-	return status.Errorf(status.NameTooLong, "name %q has %d bytes; the store's limit is %d", name, len(name), keymap.MaxPortableNameBytes)
+	return status.Errorf(status.NameTooLong, "name %q has %d bytes; the store's limit is %d", name, len(name),
+		keymap.MaxPortableNameBytes)
 }
 
 // CheckMarkerDelete returns status.Unsupported without Capabilities.DeletesMarkers.
 // The caller has waited for contact with the bucket, and so for the probe.
 func (c *Client) CheckMarkerDelete() error {
 	if capabilities := c.capabilities.Load(); capabilities != nil && !capabilities.DeletesMarkers {
-		return status.Errorf(status.Unsupported, "a directory that has or contains a marker cannot be removed or renamed, because the store does not delete markers in a versioned bucket")
+		return status.Errorf(status.Unsupported,
+			"a directory that has or contains a marker cannot be removed or renamed, "+
+				"because the store does not delete markers in a versioned bucket")
 	}
 	return nil
 }

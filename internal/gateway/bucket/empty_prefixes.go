@@ -15,7 +15,8 @@ import (
 // This file finds the common prefixes without a current object on a store without Capabilities.FlatKeys.
 // It sends few ListObjectVersions, because for each one SeaweedFS reads all siblings of the prefix.
 
-// maxBatchLength bounds the deleted keys of a directory, and its subdirectories. Together they stay below the limit of one ListObjectsV2.
+// maxBatchLength bounds the deleted keys of a directory, and its subdirectories. Together they stay below the limit of
+// one ListObjectsV2.
 const maxBatchLength = maxPageLength / 2
 
 // filterPrefixes returns the prefixes that satisfy isSelected, which it calls concurrently.
@@ -69,24 +70,28 @@ func (c *Client) findEmptyPrefixes(ctx context.Context, prefixes []string) ([]st
 	})
 }
 
-// checkPrefixDeleted fails unless an untruncated version listing has versions with prefix, none of them is current, and no marker has prefix.
-// That holds without Capabilities.OrderedListings too, so it needs no probe.
+// checkPrefixDeleted fails unless an untruncated version listing has versions with prefix, none of them is current, and
+// no marker has prefix. That holds without Capabilities.OrderedListings too, so it needs no probe.
 func (c *Client) checkPrefixDeleted(ctx context.Context, prefix string) error {
 	page, err := c.listVersions(ctx, VersionsRequest{Prefix: prefix, Limit: maxBatchLength}, false)
 	if err != nil {
 		return err
 	}
-	versions := slices.DeleteFunc(page.Versions, func(version Version) bool { return !strings.HasPrefix(version.Key, prefix) })
-	if !page.IsTruncated && len(versions) > 0 && !slices.ContainsFunc(versions, func(version Version) bool { return version.isCurrent() }) {
+	versions := slices.DeleteFunc(page.Versions, func(version Version) bool {
+		return !strings.HasPrefix(version.Key, prefix)
+	})
+	if !page.IsTruncated && len(versions) > 0 &&
+		!slices.ContainsFunc(versions, func(version Version) bool { return version.isCurrent() }) {
 		if isEmpty, err := c.hasNoMarkers(ctx, prefix); isEmpty || err != nil {
 			return err
 		}
 	}
-	return status.Errorf(status.Unavailable, "the empty listing of %q cannot be trusted before bucket %q is probed", prefix, c.config.Bucket)
+	return status.Errorf(status.Unavailable, "the empty listing of %q cannot be trusted before bucket %q is probed",
+		prefix, c.config.Bucket)
 }
 
-// findDeletedPrefixes returns the prefixes for which an untruncated version listing of several of them has no current version.
-// Such a listing is complete, except for directory markers.
+// findDeletedPrefixes returns the prefixes for which an untruncated version listing of several of them has no current
+// version. Such a listing is complete, except for directory markers.
 func (c *Client) findDeletedPrefixes(ctx context.Context, prefixes []string) (map[string]bool, error) {
 	var mutex sync.Mutex
 	isDeleted := map[string]bool{}
@@ -111,7 +116,9 @@ func (c *Client) findDeletedPrefixes(ctx context.Context, prefixes []string) (ma
 					return nil
 				}
 				for _, prefix := range batch {
-					isDeleted[prefix] = !slices.ContainsFunc(page.Versions, func(version Version) bool { return version.isCurrent() && strings.HasPrefix(version.Key, prefix) })
+					isDeleted[prefix] = !slices.ContainsFunc(page.Versions, func(version Version) bool {
+						return version.isCurrent() && strings.HasPrefix(version.Key, prefix)
+					})
 				}
 				return nil
 			})
@@ -124,7 +131,8 @@ func (c *Client) findDeletedPrefixes(ctx context.Context, prefixes []string) (ma
 	return isDeleted, nil
 }
 
-// partitionPrefixes splits sorted prefixes by the first byte in which they differ. sharedPrefix has the whole characters before it.
+// partitionPrefixes splits sorted prefixes by the first byte in which they differ. sharedPrefix has the whole
+// characters before it.
 func partitionPrefixes(prefixes []string) (sharedPrefix string, partitions [][]string) {
 	first, last, length := prefixes[0], prefixes[len(prefixes)-1], 0
 	for length < len(first) && first[length] == last[length] {
@@ -142,7 +150,8 @@ func partitionPrefixes(prefixes []string) (sharedPrefix string, partitions [][]s
 	return last[:length], partitions
 }
 
-// hasNoMarkers reports whether ListObjectsV2 shows that no marker has prefix, which has at most maxBatchLength deleted keys.
+// hasNoMarkers reports whether ListObjectsV2 shows that no marker has prefix, which has at most maxBatchLength deleted
+// keys.
 func (c *Client) hasNoMarkers(ctx context.Context, prefix string) (bool, error) {
 	if first, err := c.findFirstObject(ctx, prefix); err != nil || first != nil {
 		return false, err

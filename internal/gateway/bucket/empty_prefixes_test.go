@@ -21,7 +21,8 @@ import (
 
 const subdirectoryCount = 300
 
-// writeEmptiedSubdirectories deletes a key in each subdirectory of "t/". It returns the few that also have a key or a nested marker.
+// writeEmptiedSubdirectories deletes a key in each subdirectory of "t/". It returns the few that also have a key or a
+// nested marker.
 func writeEmptiedSubdirectories(t *testing.T, client *bucket.Client) (expected []string) {
 	for index := range subdirectoryCount {
 		prefix, deletedCount := fmt.Sprintf("t/%c%03d/", []rune("éè")[index%2], index), 1
@@ -93,16 +94,19 @@ func listBeforeProbe(t *testing.T, store *httptest.Server) (*bucket.Page, error)
 	return client.List(t.Context(), bucket.ListRequest{Prefix: "t/", Delimiter: "/"})
 }
 
-const listedDeleteMarker = "<DeleteMarker><Key>t/east/a</Key><VersionId>2</VersionId><IsLatest>true</IsLatest><LastModified>2027-01-07T00:00:00Z</LastModified></DeleteMarker>"
+const listedDeleteMarker = "<DeleteMarker><Key>t/east/a</Key><VersionId>2</VersionId><IsLatest>true</IsLatest>" +
+	"<LastModified>2027-01-07T00:00:00Z</LastModified></DeleteMarker>"
 
-// startEmptiedPrefixStore serves a common prefix "t/east/" whose ListObjectsV2 is empty, and whose version listing has versionItems.
+// startEmptiedPrefixStore serves a common prefix "t/east/" whose ListObjectsV2 is empty, and whose version listing has
+// versionItems.
 func startEmptiedPrefixStore(versionItems string) *httptest.Server {
 	return httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch query := request.URL.Query(); {
 		case query.Has("versions"):
 			_, _ = fmt.Fprintf(writer, "<ListVersionsResult>%s</ListVersionsResult>", versionItems)
 		case query.Get("prefix") == "t/":
-			_, _ = fmt.Fprint(writer, "<ListBucketResult><CommonPrefixes><Prefix>t/east/</Prefix></CommonPrefixes></ListBucketResult>")
+			_, _ = fmt.Fprint(writer,
+				"<ListBucketResult><CommonPrefixes><Prefix>t/east/</Prefix></CommonPrefixes></ListBucketResult>")
 		default:
 			_, _ = fmt.Fprint(writer, "<ListBucketResult></ListBucketResult>")
 		}
@@ -118,14 +122,17 @@ func TestEmptiedSubdirectoryIsOmittedBeforeTheProbe(t *testing.T) {
 
 func TestSubdirectoryWithACurrentVersionIsNotOmittedBeforeTheProbe(t *testing.T) {
 	t.Parallel()
-	current := `<Version><Key>t/east/z</Key><VersionId>1</VersionId><IsLatest>true</IsLatest><LastModified>2027-01-07T00:00:00Z</LastModified><ETag>"1"</ETag><Size>1</Size></Version>`
+	current :=
+		`<Version><Key>t/east/z</Key><VersionId>1</VersionId><IsLatest>true</IsLatest>` +
+			`<LastModified>2027-01-07T00:00:00Z</LastModified><ETag>"1"</ETag><Size>1</Size></Version>`
 	_, err := listBeforeProbe(t, startEmptiedPrefixStore(listedDeleteMarker+current))
 	require.ErrorContains(t, err, "is probed")
 }
 
 func TestSubdirectoryWithManyDeletedKeysIsNotOmittedBeforeTheProbe(t *testing.T) {
 	t.Parallel()
-	_, err := listBeforeProbe(t, startEmptiedPrefixStore(listedDeleteMarker+"<IsTruncated>true</IsTruncated><NextKeyMarker>t/east/a</NextKeyMarker>"))
+	_, err := listBeforeProbe(t,
+		startEmptiedPrefixStore(listedDeleteMarker+"<IsTruncated>true</IsTruncated><NextKeyMarker>t/east/a</NextKeyMarker>"))
 	require.ErrorContains(t, err, "is probed")
 	require.Equal(t, status.Unavailable, status.GetCode(err), "the caller must repeat the listing")
 }
@@ -137,7 +144,9 @@ func TestEmptiedSubdirectoriesShareVersionListings(t *testing.T) {
 	config.Prefix = ""
 	storeURL, err := url.Parse(config.Endpoint)
 	require.NoError(t, err)
-	seaweedFS := &buckettest.SeaweedFSProxy{Store: httputil.NewSingleHostReverseProxy(storeURL), Client: buckettest.OpenConfig(t, config), SDK: store.S3}
+	seaweedFS := &buckettest.SeaweedFSProxy{
+		Store: httputil.NewSingleHostReverseProxy(storeURL), Client: buckettest.OpenConfig(t, config), SDK: store.S3,
+	}
 	expected := writeEmptiedSubdirectories(t, seaweedFS.Client)
 	var versionQueries sync.Map // a set, so that retries and hedged requests count once
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

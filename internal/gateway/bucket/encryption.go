@@ -38,7 +38,9 @@ func (r *request) addEncryption(encryption Encryption) {
 	if encryption.Method == "" || slices.ContainsFunc(r.headers, isKMS) {
 		return
 	}
-	r.headers = slices.DeleteFunc(r.headers, func(header field) bool { return strings.HasPrefix(header.name, encryptionHeader) })
+	r.headers = slices.DeleteFunc(r.headers, func(header field) bool {
+		return strings.HasPrefix(header.name, encryptionHeader)
+	})
 	r.addHeader(encryptionHeader, encryption.Method)
 	if encryption.KMSKeyID != "" {
 		r.addHeader(kmsKeyHeader, encryption.KMSKeyID)

@@ -47,7 +47,8 @@ type endpoint struct {
 	failingDownloads, failingListings failingReadTable
 	// failureBalance is that of Client.TakeFailureBalance.
 	failureBalance atomic.Int64
-	// countsMetadataPrefix is set once the store has refused metadata that Amazon S3 accepts. MinIO counts userPrefix in each name.
+	// countsMetadataPrefix is set once the store has refused metadata that Amazon S3 accepts. MinIO counts userPrefix in
+	// each name.
 	countsMetadataPrefix atomic.Bool
 }
 
@@ -88,7 +89,8 @@ func (e *endpoint) send(ctx context.Context, request *request) (*response, error
 			timeout = slowListingTimeout
 		}
 		response, err := e.sendHedged(ctx, request, timeout)
-		if !IsTransient(err) || attempt+1 == maxAttemptCount || request.operation == headObject && isFromProxy(err) { // see Client.Head
+		// see Client.Head
+		if !IsTransient(err) || attempt+1 == maxAttemptCount || request.operation == headObject && isFromProxy(err) {
 			return response, err
 		}
 		delay := firstRetryDelay << (2 * attempt)

@@ -68,13 +68,15 @@ func IsWriteRefused(err error) bool {
 // IsWriteConflict reports whether the store refused a write because another write to its key was in progress.
 func IsWriteConflict(err error) bool {
 	failure, ok := errors.AsType[*Error](err)
-	return ok && failure.isWriteRefused && (failure.HTTPStatus == http.StatusConflict || failure.ServiceCode == "ConditionalRequestConflict")
+	return ok && failure.isWriteRefused &&
+		(failure.HTTPStatus == http.StatusConflict || failure.ServiceCode == "ConditionalRequestConflict")
 }
 
-// RemoveRefusedStorageClass selects the default storage class if writeErr refuses that of m, and reports whether it did.
-// A store can report the name of a remote tier as the class.
+// RemoveRefusedStorageClass selects the default storage class if writeErr refuses that of m, and reports whether it
+// did. A store can report the name of a remote tier as the class.
 func (m *Metadata) RemoveRefusedStorageClass(writeErr error) bool {
-	if failure, ok := errors.AsType[*Error](writeErr); !ok || failure.ServiceCode != "InvalidStorageClass" || m.Headers[storageClassHeader] == "" {
+	if failure, ok := errors.AsType[*Error](writeErr); !ok || failure.ServiceCode != "InvalidStorageClass" ||
+		m.Headers[storageClassHeader] == "" {
 		return false
 	}
 	delete(m.Headers, storageClassHeader)
@@ -117,8 +119,10 @@ func newTransportError(request *request, wasSent bool, cause error) *Error {
 	return &Error{
 		Subject:          request.subject,
 		isOutcomeUnknown: wasSent && request.operation.createsVersion,
-		status:           status.Error{Code: status.Unavailable, Message: fmt.Sprintf("%s %q: %v", request.operation.name, request.subject, cause)},
-		cause:            cause,
+		status: status.Error{
+			Code: status.Unavailable, Message: fmt.Sprintf("%s %q: %v", request.operation.name, request.subject, cause),
+		},
+		cause: cause,
 	}
 }
 
@@ -137,7 +141,8 @@ func decodeResponseError(request *request, response *response) *Error {
 	// The response to HEAD has no body that could hold a code.
 	isFromStore := document.Code != "" || request.operation == headObject && response.header.Get("X-Amz-Request-Id") != ""
 	if !isFromStore && needsStoreOrigin(request, response) {
-		failure := newTransportError(request, true, fmt.Errorf("HTTP %d without an S3 error code or request id", response.httpStatus))
+		failure := newTransportError(request, true,
+			fmt.Errorf("HTTP %d without an S3 error code or request id", response.httpStatus))
 		failure.HTTPStatus, failure.isFromProxy = response.httpStatus, true
 		if failure.isOutcomeUnknown && isProxyRefusal(response.httpStatus) {
 			failure.isOutcomeUnknown, failure.isWriteRefused = false, true
@@ -152,16 +157,18 @@ func needsStoreOrigin(request *request, response *response) bool {
 	switch response.httpStatus {
 	case http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusProxyAuthRequired, http.StatusRequestTimeout:
 		return true
-	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden: // A store without request ids has no other way to refuse a HEAD.
+	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden:
+		// A store without request ids has no other way to refuse a HEAD.
 		return request.operation != headObject || isHTML(response.header.Get("Content-Type"))
 	}
 	return isRedirect(response.httpStatus)
 }
 
-// isProxyRefusal reports whether a proxy that answers with httpStatus has withheld the request, or the store's response to it.
-// Either way the request is no longer in progress.
+// isProxyRefusal reports whether a proxy that answers with httpStatus has withheld the request, or the store's response
+// to it. Either way the request is no longer in progress.
 func isProxyRefusal(httpStatus int) bool {
-	return httpStatus == http.StatusUnauthorized || httpStatus == http.StatusForbidden || httpStatus == http.StatusProxyAuthRequired
+	return httpStatus == http.StatusUnauthorized || httpStatus == http.StatusForbidden ||
+		httpStatus == http.StatusProxyAuthRequired
 }
 
 func isRedirect(httpStatus int) bool {
@@ -170,7 +177,8 @@ func isRedirect(httpStatus int) bool {
 
 func newServiceError(request *request, httpStatus int, document errorDocument) *Error {
 	code := classifyServiceError(request, httpStatus, document)
-	message := fmt.Sprintf("%s %q: HTTP %d %s %s", request.operation.name, request.subject, httpStatus, document.Code, document.Message)
+	message := fmt.Sprintf("%s %q: HTTP %d %s %s", request.operation.name, request.subject, httpStatus, document.Code,
+		document.Message)
 	isRefusal := httpStatus >= http.StatusMultipleChoices && httpStatus < http.StatusInternalServerError
 	isOutcomeUnknown := code == status.Unavailable && !isRefusal && request.operation.createsVersion
 	return &Error{

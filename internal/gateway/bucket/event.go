@@ -158,7 +158,8 @@ func classifyEventBridgeType(detailType, deletionType string) EventKind {
 
 func (c *Client) appendIfServed(events []Event, bucketName string, event Event) []Event {
 	key, isServed := strings.CutPrefix(event.Key, c.config.Prefix)
-	if !isServed || event.Key == "" || event.Kind == 0 || bucketName != c.config.Bucket || strings.HasPrefix(key, probePrefix) {
+	if !isServed || event.Key == "" || event.Kind == 0 || bucketName != c.config.Bucket ||
+		strings.HasPrefix(key, probePrefix) {
 		return events
 	}
 	if !utf8.ValidString(event.Key) || len(event.Key) > keymap.MaxKeyBytes || len(event.Version) > maxVersionIDBytes {

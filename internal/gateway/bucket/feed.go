@@ -16,7 +16,8 @@ var (
 		Name: "duplexfs_bucket_malformed_messages_total", Help: "Feed messages that could not be decoded.",
 	})
 	invalidEvents = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "duplexfs_bucket_invalid_events_total", Help: "Events that were discarded because no object can have their key or version id.",
+		Name: "duplexfs_bucket_invalid_events_total",
+		Help: "Events that were discarded because no object can have their key or version id.",
 	})
 )
 

@@ -24,11 +24,14 @@ func writeTestFile(t *testing.T, content string) string {
 
 func makeNotification(eventName, bucketName, encodedKey string) string {
 	return fmt.Sprintf(`{"Records":[{"eventVersion":"2.1","eventTime":"2027-01-07T18:49:27.000Z","eventName":%q,
-		"s3":{"bucket":{"name":%q},"object":{"key":%q,"size":5,"eTag":"abc","versionId":"v1","sequencer":"0A"}}}]}`, eventName, bucketName, encodedKey)
+		"s3":{"bucket":{"name":%q},"object":{"key":%q,"size":5,"eTag":"abc","versionId":"v1","sequencer":"0A"}}}]}`,
+		eventName, bucketName, encodedKey)
 }
 
 func makeEventBridgeEvent(detailType, deletionType string) string {
-	return fmt.Sprintf(`{"source":"aws.s3","detail-type":%q,"time":"2027-01-07T18:49:27Z","detail":{"deletion-type":%q,"bucket":{"name":"claims"},
+	return fmt.Sprintf(
+		`{"source":"aws.s3","detail-type":%q,"time":"2027-01-07T18:49:27Z",`+
+			`"detail":{"deletion-type":%q,"bucket":{"name":"claims"},
 		"object":{"key":"served/a b/é","size":5,"etag":"abc","version-id":"v1","sequencer":"0A"}}}`, detailType, deletionType)
 }
 
@@ -109,7 +112,10 @@ func TestWebhook(t *testing.T) {
 		{"Bearer wrong", valid, http.StatusUnauthorized},
 		{"Bearer " + token, "{}", http.StatusBadRequest},
 		{"Bearer " + token, strings.Repeat(" ", maxWebhookBytes+1), http.StatusRequestEntityTooLarge},
-		{"Bearer " + token, makeNotification("s3:ObjectCreated:Put", "claims", "served/failing"), http.StatusServiceUnavailable},
+		{
+			"Bearer " + token, makeNotification("s3:ObjectCreated:Put", "claims", "served/failing"),
+			http.StatusServiceUnavailable,
+		},
 		{"Bearer " + token, valid, http.StatusOK},
 	} {
 		request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(test.body))

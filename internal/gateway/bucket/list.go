@@ -41,7 +41,8 @@ type Version struct {
 	Object
 	IsLatest       bool
 	IsDeleteMarker bool
-	// OverlappedCount is set by ScanHistory for the latest version. That many of the next versions began after it, and ended before it.
+	// OverlappedCount is set by ScanHistory for the latest version. That many of the next versions began after it, and
+	// ended before it.
 	OverlappedCount int
 }
 
@@ -93,8 +94,10 @@ func (c *Client) ListVersions(ctx context.Context, query VersionsRequest) (*Page
 		return c.listVersionsInOrder(ctx, query)
 	}
 	first, err := c.listVersions(ctx, query, query.KeyMarker != "" || query.VersionMarker != "")
-	if err == nil && !isProbed && (first.IsTruncated || slices.ContainsFunc(first.Versions, func(version Version) bool { return version.Version == NullVersion })) {
-		return nil, status.Errorf(status.Unavailable, "the listing of %q cannot be trusted before bucket %q is probed", query.Prefix, c.config.Bucket)
+	if err == nil && !isProbed && (first.IsTruncated ||
+		slices.ContainsFunc(first.Versions, func(version Version) bool { return version.Version == NullVersion })) {
+		return nil, status.Errorf(status.Unavailable, "the listing of %q cannot be trusted before bucket %q is probed",
+			query.Prefix, c.config.Bucket)
 	}
 	if err != nil || !first.IsTruncated || first.NextKeyMarker != "" {
 		return first, err
@@ -115,7 +118,8 @@ func (c *Client) listVersions(ctx context.Context, query VersionsRequest, hasMar
 	}
 	request.addQuery("version-id-marker", string(query.VersionMarker))
 	page, err := c.fetchPageAfter(ctx, request, "key-marker", query.KeyMarker)
-	if err == nil && page.IsTruncated && page.NextKeyMarker == query.KeyMarker && page.NextVersionMarker == query.VersionMarker {
+	if err == nil && page.IsTruncated && page.NextKeyMarker == query.KeyMarker &&
+		page.NextVersionMarker == query.VersionMarker {
 		return nil, newTransportError(request, true, errors.New("truncated page has the marker of its request"))
 	}
 	return page, err
@@ -155,14 +159,19 @@ func (c *Client) scanHistoryUnder(ctx context.Context, prefix, key string, visit
 			return err
 		}
 		// SeaweedFS can list the marker of the key's directory, whatever the prefix.
-		page.Versions = slices.DeleteFunc(page.Versions, func(version Version) bool { return version.Key != key && strings.HasPrefix(key, version.Key) })
+		page.Versions = slices.DeleteFunc(page.Versions, func(version Version) bool {
+			return version.Key != key && strings.HasPrefix(key, version.Key)
+		})
 		unvisited = append(unvisited, page.Versions...)
 		// SeaweedFS lists versions by the start of their upload, but the one that ended last is current.
-		if index := slices.IndexFunc(unvisited, func(version Version) bool { return version.Key == key && version.IsLatest }); index >= 0 {
+		if index := slices.IndexFunc(unvisited, func(version Version) bool {
+			return version.Key == key && version.IsLatest
+		}); index >= 0 {
 			unvisited[index].OverlappedCount = index
 			unvisited, isLatestPending = slices.Concat(unvisited[index:index+1], unvisited[:index], unvisited[index+1:]), false
 		}
-		if !isLatestPending || !page.IsTruncated || slices.ContainsFunc(page.Versions, func(version Version) bool { return version.Key != key }) {
+		if !isLatestPending || !page.IsTruncated ||
+			slices.ContainsFunc(page.Versions, func(version Version) bool { return version.Key != key }) {
 			for index := range unvisited {
 				if version := &unvisited[index]; version.Key != key || !visit(version) {
 					return nil
@@ -173,7 +182,10 @@ func (c *Client) scanHistoryUnder(ctx context.Context, prefix, key string, visit
 		if !page.IsTruncated {
 			return nil
 		}
-		query = VersionsRequest{Prefix: prefix, KeyMarker: page.NextKeyMarker, VersionMarker: page.NextVersionMarker, Limit: min(8*query.Limit, maxPageLength)}
+		query = VersionsRequest{
+			Prefix: prefix, KeyMarker: page.NextKeyMarker, VersionMarker: page.NextVersionMarker,
+			Limit: min(8*query.Limit, maxPageLength),
+		}
 	}
 }
 
@@ -194,7 +206,8 @@ func (c *Client) fetchPage(ctx context.Context, request *request) (*Page, error)
 		return nil, err
 	}
 	page, err := decodePage(response.body, c.config.Prefix)
-	if err == nil && page.IsTruncated && page.NextContinuationToken == "" && page.NextKeyMarker == "" && page.NextVersionMarker == "" {
+	if err == nil && page.IsTruncated && page.NextContinuationToken == "" && page.NextKeyMarker == "" &&
+		page.NextVersionMarker == "" {
 		err = errors.New("truncated page has no marker")
 	}
 	if err != nil {

@@ -28,7 +28,12 @@ func TestDecodePage(t *testing.T) {
 	require.Equal(t, &Page{
 		Versions: []Version{
 			{Object: Object{ObjectRef: model.ObjectRef{Key: "a b", Version: "v2"}}, IsLatest: true, IsDeleteMarker: true},
-			{Object: Object{ObjectRef: model.ObjectRef{Key: "a b", Version: "v1", ETag: `"abc"`, Size: 5}, LastModified: time.Date(2027, 1, 7, 18, 49, 27, 0, time.UTC)}},
+			{
+				Object: Object{
+					ObjectRef:    model.ObjectRef{Key: "a b", Version: "v1", ETag: `"abc"`, Size: 5},
+					LastModified: time.Date(2027, 1, 7, 18, 49, 27, 0, time.UTC),
+				},
+			},
 		},
 		Prefixes: []string{"c+&/"}, IsTruncated: true, NextKeyMarker: "a b", NextVersionMarker: "v1",
 	}, page)

@@ -52,7 +52,8 @@ func (c *Client) checkLiteralKey(operation *operation, key string) error {
 // findAliasedPart describes the part of key that a store with capabilities does not take literally, or returns "".
 func findAliasedPart(capabilities *Capabilities, key string) string {
 	switch delimited := "/" + key + "/"; {
-	case !capabilities.LiteralKeys && (strings.Contains(key, `\`) || strings.Contains(delimited, "/../") || strings.Contains(delimited, "/./")):
+	case !capabilities.LiteralKeys &&
+		(strings.Contains(key, `\`) || strings.Contains(delimited, "/../") || strings.Contains(delimited, "/./")):
 		return `backslash, "." or ".."`
 	case !capabilities.LiteralKeys && strings.Contains("/"+key, "//"):
 		return "empty component"

@@ -33,7 +33,8 @@ func (c *Client) PutLongTags(ctx context.Context, written *model.ObjectRef, meta
 		return
 	}
 	if _, err := retryTest(ctx, func() (bool, error) { return true, c.putTags(ctx, written, metadata.Tags) }); err != nil {
-		slog.Error("a new version lacks the tags of the previous one", "key", written.Key, "version", written.Version, "error", err)
+		slog.Error("a new version lacks the tags of the previous one", "key", written.Key,
+			"version", written.Version, "error", err)
 	}
 }
 

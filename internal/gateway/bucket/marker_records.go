@@ -22,8 +22,8 @@ import (
 const (
 	// A record below currentMarkerPrefix has the user metadata of the last marker that a gateway wrote.
 	currentMarkerPrefix = ReservedPrefix + "markers/current/"
-	// Each version of a record below replacedMarkerPrefix has that of a marker which a gateway was about to replace or delete.
-	// Its body is the key of the marker.
+	// Each version of a record below replacedMarkerPrefix has that of a marker which a gateway was about to replace or
+	// delete. Its body is the key of the marker.
 	replacedMarkerPrefix = ReservedPrefix + "markers/replaced/"
 	// markerTimeName is the item in which such a version has the LastModified of its marker, in Unix nanoseconds.
 	markerTimeName = gatewayItemPrefix + "marker-time"
@@ -72,7 +72,8 @@ func (c *Client) recordMarker(ctx context.Context, key string, next *Metadata, c
 		}
 	}
 	if hasCurrent && next != nil && next.HasAttributes() {
-		if _, err := c.Put(ctx, makeMarkerRecordKey(currentMarkerPrefix, key), &Metadata{User: next.User}, recordCondition); err != nil {
+		if _, err := c.Put(ctx, makeMarkerRecordKey(currentMarkerPrefix, key), &Metadata{User: next.User},
+			recordCondition); err != nil {
 			return describeRecordFailure(key, err)
 		}
 	}
@@ -86,7 +87,8 @@ func describeRecordFailure(key string, err error) error {
 
 // addMarkerRecord gives object the user metadata that the store has dropped, if it is a marker with a record.
 func (c *Client) addMarkerRecord(ctx context.Context, object *Object) error {
-	if hasCurrent, _ := c.selectMarkerRecords(object.Key); !hasCurrent || object.Version != NullVersion || object.Size > 0 || object.Refusal != nil || object.Metadata.HasAttributes() {
+	if hasCurrent, _ := c.selectMarkerRecords(object.Key); !hasCurrent || object.Version != NullVersion ||
+		object.Size > 0 || object.Refusal != nil || object.Metadata.HasAttributes() {
 		return nil
 	}
 	record, err := c.headOrList(ctx, makeMarkerRecordKey(currentMarkerPrefix, object.Key), "")
@@ -133,9 +135,11 @@ func (f markerModeFlag) Set(text string) error {
 	return nil
 }
 
-// ListMarkerRecords returns one page of the records, in the whole bucket, of the markers that were replaced or deleted after moment.
-// after and next are the positions before and after the page. next is empty for the last one.
-func (c *Client) ListMarkerRecords(ctx context.Context, moment time.Time, after string) (records []model.ObjectRef, next string, err error) {
+// ListMarkerRecords returns one page of the records, in the whole bucket, of the markers that were replaced or deleted
+// after moment. after and next are the positions before and after the page. next is empty for the last one.
+func (c *Client) ListMarkerRecords(
+	ctx context.Context, moment time.Time, after string,
+) (records []model.ObjectRef, next string, err error) {
 	if _, hasReplaced := c.selectMarkerRecords("/"); !hasReplaced {
 		return nil, "", nil
 	}
@@ -160,7 +164,8 @@ func (c *Client) ReadMarkerKey(ctx context.Context, record *model.ObjectRef) (st
 		return "", nil
 	}
 	body := make([]byte, record.Size)
-	if err := c.ReadRange(ctx, record, 0, body); err != nil || makeMarkerRecordKey(replacedMarkerPrefix, string(body)) != record.Key {
+	if err := c.ReadRange(ctx, record, 0, body); err != nil ||
+		makeMarkerRecordKey(replacedMarkerPrefix, string(body)) != record.Key {
 		return "", err
 	}
 	return string(body), nil
@@ -189,7 +194,10 @@ func (c *Client) ListReplacedMarkers(ctx context.Context, prefix string) (marker
 			return nil, err
 		}
 		if writeTime := parseTime(record.Metadata.User[markerTimeName], 0); writeTime != 0 {
-			marker := Object{ObjectRef: model.ObjectRef{Key: prefix, Version: ReplacedMarkerVersion}, LastModified: time.Unix(0, writeTime), Metadata: record.Metadata}
+			marker := Object{
+				ObjectRef: model.ObjectRef{Key: prefix, Version: ReplacedMarkerVersion}, LastModified: time.Unix(0, writeTime),
+				Metadata: record.Metadata,
+			}
 			markers = append(markers, ReplacedMarker{Version{Object: marker}, version.LastModified})
 		}
 	}

@@ -230,11 +230,14 @@ func (c *Client) addMetadata(r *request, metadata *Metadata) {
 }
 
 func decodeObject(key string, header headerList) *Object {
-	object := &Object{ObjectRef: model.ObjectRef{Key: key, Version: getVersionID(header), ETag: quoteETag(header.Get("Etag"))}}
+	object := &Object{
+		ObjectRef: model.ObjectRef{Key: key, Version: getVersionID(header), ETag: quoteETag(header.Get("Etag"))},
+	}
 	object.Size, _ = strconv.ParseUint(header.Get("Content-Length"), 10, 64)
 	object.LastModified, _ = http.ParseTime(header.Get("Last-Modified"))
 	object.IsReplica = header.Get("X-Amz-Replication-Status") == "REPLICA"
-	if strings.HasSuffix(key, "/") && len(object.ETag) == sealedETagLength { // MinIO's listings and writes report only its end
+	// MinIO's listings and writes report only its end
+	if strings.HasSuffix(key, "/") && len(object.ETag) == sealedETagLength {
 		object.ETag = `"` + object.ETag[sealedETagLength-plainETagLength+1:]
 	}
 	object.Metadata.ContentType = header.Get("Content-Type")

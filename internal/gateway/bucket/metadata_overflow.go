@@ -52,23 +52,25 @@ func (m *Metadata) moveToDirectives(namePrefix string, isSelected func(name stri
 	}
 }
 
-// decodeOverflow reverses encodeOverflow in place. A file attribute that an object client has added since takes precedence.
+// decodeOverflow reverses encodeOverflow in place. A file attribute that an object client has added since takes
+// precedence.
 func (m *Metadata) decodeOverflow() {
 	if !strings.Contains(m.Headers[cacheControlHeader], gatewayItemPrefix) {
 		return
 	}
-	directives := slices.DeleteFunc(strings.Split(m.Headers[cacheControlHeader], directiveSeparator), func(directive string) bool {
-		name, escaped, _ := strings.Cut(directive, "=")
-		value, err := url.QueryUnescape(escaped)
-		if err != nil || !strings.HasPrefix(name, gatewayItemPrefix) || !isValidHeader(field{name, value}) {
-			return false
-		}
-		if attribute := strings.TrimPrefix(name, gatewayItemPrefix); IsAttributeName(attribute) {
-			name, value = attribute, cmp.Or(m.User[attribute], value)
-		}
-		m.SetUser(name, value)
-		return true
-	})
+	directives := slices.DeleteFunc(strings.Split(m.Headers[cacheControlHeader], directiveSeparator),
+		func(directive string) bool {
+			name, escaped, _ := strings.Cut(directive, "=")
+			value, err := url.QueryUnescape(escaped)
+			if err != nil || !strings.HasPrefix(name, gatewayItemPrefix) || !isValidHeader(field{name, value}) {
+				return false
+			}
+			if attribute := strings.TrimPrefix(name, gatewayItemPrefix); IsAttributeName(attribute) {
+				name, value = attribute, cmp.Or(m.User[attribute], value)
+			}
+			m.SetUser(name, value)
+			return true
+		})
 	if m.Headers[cacheControlHeader] = strings.Join(directives, directiveSeparator); len(directives) == 0 {
 		delete(m.Headers, cacheControlHeader)
 	}

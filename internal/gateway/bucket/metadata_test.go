@@ -15,7 +15,8 @@ func TestAttributesUseTheHeadersOfAWSFileProducts(t *testing.T) {
 	object := Object{ObjectRef: model.ObjectRef{Key: "link", Size: 6}}
 	object.Metadata.SetAttributes(model.KindSymlink, expected)
 	require.Equal(t, map[string]string{
-		"file-permissions": "0124755", "file-owner": "1000", "file-group": "50", "file-mtime": "1700000000123456789ns", "file-atime": "-5ns",
+		"file-permissions": "0124755", "file-owner": "1000", "file-group": "50", "file-mtime": "1700000000123456789ns",
+		"file-atime": "-5ns",
 	}, object.Metadata.User)
 	kind, actual := object.GetAttributes(model.Attributes{})
 	require.Equal(t, model.KindSymlink, kind)
@@ -24,7 +25,9 @@ func TestAttributesUseTheHeadersOfAWSFileProducts(t *testing.T) {
 
 func TestMalformedAttributesGetDefaults(t *testing.T) {
 	object := Object{ObjectRef: model.ObjectRef{Key: "a"}, LastModified: time.Unix(100, 0)}
-	object.Metadata.User = map[string]string{"file-permissions": "rwx", "file-owner": "-1", "file-mtime": "99999999999999999"}
+	object.Metadata.User = map[string]string{
+		"file-permissions": "rwx", "file-owner": "-1", "file-mtime": "99999999999999999",
+	}
 	kind, actual := object.GetAttributes(model.Attributes{Mode: 0o640, UID: 7, GID: 8})
 	require.Equal(t, model.KindFile, kind)
 	require.Equal(t, model.Attributes{Mode: 0o640, UID: 7, GID: 8, ModifyTime: 100e9, AccessTime: 100e9}, actual)
@@ -35,7 +38,8 @@ func TestAttributesYieldToExistingMetadata(t *testing.T) {
 	metadata.SetAttributes(model.KindFile, model.Attributes{Mode: 0o600})
 	encoded := metadata.encodeOverflow(0)
 	require.Len(t, encoded.User, 1)
-	encoded.User[ownerName], metadata.User[ownerName] = "1001", "1001" // An object client copies the object and states an owner.
+	// An object client copies the object and states an owner.
+	encoded.User[ownerName], metadata.User[ownerName] = "1001", "1001"
 	encoded.decodeOverflow()
 	require.Equal(t, metadata.User, encoded.User)
 	require.Empty(t, encoded.Headers)

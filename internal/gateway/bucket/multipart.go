@@ -48,8 +48,10 @@ func (c *Client) CreateUpload(ctx context.Context, key string, metadata *Metadat
 	}
 	_, err := c.store.sendForXML(ctx, request, &result)
 	// MinIO takes a POST of this type for a form upload.
-	if status.Is(err, status.InvalidArgument) && metadata != nil && strings.HasPrefix(strings.ToLower(metadata.ContentType), "multipart/form-data") {
-		slog.Warn("the store refuses the content type in a multipart upload, so the new version gets the default", "key", key, "content_type", metadata.ContentType)
+	if status.Is(err, status.InvalidArgument) && metadata != nil &&
+		strings.HasPrefix(strings.ToLower(metadata.ContentType), "multipart/form-data") {
+		slog.Warn("the store refuses the content type in a multipart upload, so the new version gets the default", "key", key,
+			"content_type", metadata.ContentType)
 		retyped := *metadata
 		retyped.ContentType = DefaultContentType
 		return c.CreateUpload(ctx, key, &retyped)
@@ -83,7 +85,9 @@ func (u *MultipartUpload) PutPart(ctx context.Context, number int, body ...[]byt
 
 // CopyPart makes the store copy length bytes of source from offset. A partial copy needs a source
 // of more than MinPartBytes.
-func (u *MultipartUpload) CopyPart(ctx context.Context, number int, source *model.ObjectRef, offset, length uint64) (Part, error) {
+func (u *MultipartUpload) CopyPart(
+	ctx context.Context, number int, source *model.ObjectRef, offset, length uint64,
+) (Part, error) {
 	request := u.newRequest(uploadPartCopy)
 	request.addQuery("partNumber", strconv.Itoa(number))
 	u.client.addCopySource(request, source, length)
@@ -105,7 +109,8 @@ func (u *MultipartUpload) Complete(ctx context.Context, parts []Part, condition 
 		return model.ObjectRef{}, err
 	}
 	if !capabilities.ConditionalComplete && !condition.Unconditional {
-		return model.ObjectRef{}, status.Errorf(status.Unsupported, "upload %q: the store ignores conditions on CompleteMultipartUpload", u.key)
+		return model.ObjectRef{}, status.Errorf(status.Unsupported,
+			"upload %q: the store ignores conditions on CompleteMultipartUpload", u.key)
 	}
 	body, err := xml.Marshal(struct {
 		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUpload"`

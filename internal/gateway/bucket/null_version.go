@@ -52,7 +52,8 @@ func (c *Client) isOverwritten(ctx context.Context, source *model.ObjectRef) (bo
 	return err == nil && object.ETag != source.ETag, err
 }
 
-// classifyCopyError returns status.DataLoss if the failed condition of a copy was that on source, and otherwise copyErr.
+// classifyCopyError returns status.DataLoss if the failed condition of a copy was that on source, and otherwise
+// copyErr.
 func (c *Client) classifyCopyError(ctx context.Context, source *model.ObjectRef, copyErr error) error {
 	if !status.Is(copyErr, status.Stale) || !isOverwritable(source) {
 		return copyErr

@@ -54,7 +54,10 @@ func (c *Client) listVersionsInOrder(ctx context.Context, query VersionsRequest)
 
 // listObjectsInOrder is List, except that a common prefix may have no current key.
 func (c *Client) listObjectsInOrder(ctx context.Context, query ListRequest) (*Page, error) {
-	request := VersionsRequest{Prefix: query.Prefix, Delimiter: query.Delimiter, KeyMarker: cmp.Or(query.ContinuationToken, query.StartAfter), Limit: query.Limit}
+	request := VersionsRequest{
+		Prefix: query.Prefix, Delimiter: query.Delimiter, KeyMarker: cmp.Or(query.ContinuationToken, query.StartAfter),
+		Limit: query.Limit,
+	}
 	page, err := c.collectPage(ctx, request, (*Version).isCurrent)
 	if err != nil {
 		return nil, err
@@ -62,12 +65,17 @@ func (c *Client) listObjectsInOrder(ctx context.Context, query ListRequest) (*Pa
 	for index := range page.Versions {
 		page.Versions[index].Version = ""
 	}
-	return &Page{Versions: page.Versions, Prefixes: page.Prefixes, IsTruncated: page.IsTruncated, NextContinuationToken: page.NextKeyMarker}, nil
+	return &Page{
+		Versions: page.Versions, Prefixes: page.Prefixes, IsTruncated: page.IsTruncated,
+		NextContinuationToken: page.NextKeyMarker,
+	}, nil
 }
 
 // collectPage returns the common prefixes of query, and those of its versions that satisfy isSelected.
 // A page does not end with the empty key, which as a marker would restart the listing.
-func (c *Client) collectPage(ctx context.Context, query VersionsRequest, isSelected func(*Version) bool) (*Page, error) {
+func (c *Client) collectPage(
+	ctx context.Context, query VersionsRequest, isSelected func(*Version) bool,
+) (*Page, error) {
 	page := &Page{}
 	var last Version
 	err := c.scanItems(ctx, query, func(item *listedItem) error {
@@ -130,7 +138,9 @@ func (c *Client) scanDirectory(ctx context.Context, prefix, keyMarker string, vi
 		}
 	}
 	for limit := firstScanLength; ; limit = maxPageLength {
-		page, err := c.listVersions(ctx, VersionsRequest{Prefix: prefix, Delimiter: "/", KeyMarker: keyMarker, Limit: limit}, keyMarker != "")
+		page, err := c.listVersions(ctx, VersionsRequest{
+			Prefix: prefix, Delimiter: "/", KeyMarker: keyMarker, Limit: limit,
+		}, keyMarker != "")
 		if err != nil {
 			return err
 		}
@@ -139,7 +149,8 @@ func (c *Client) scanDirectory(ctx context.Context, prefix, keyMarker string, vi
 			if groups = trimCommonPrefixes(groups); len(groups) > 0 {
 				suspects = listSuspectKeys(groups[len(groups)-1][0].Key, prefix, keyMarker)
 			} else if limit == maxPageLength {
-				return status.Errorf(status.Unsupported, "the store lists no key of prefix %q after %q in a page of %d items", prefix, keyMarker, limit)
+				return status.Errorf(status.Unsupported, "the store lists no key of prefix %q after %q in a page of %d items",
+					prefix, keyMarker, limit)
 			}
 		}
 		for _, group := range groups {
@@ -182,7 +193,8 @@ func (c *Client) groupItems(page *Page) (groups [][]listedItem) {
 	return groups
 }
 
-// trimCommonPrefixes cuts a truncated page that ends with the common prefix "d/" before its final prefixes that start with "d".
+// trimCommonPrefixes cuts a truncated page that ends with the common prefix "d/" before its final prefixes that start
+// with "d".
 func trimCommonPrefixes(groups [][]listedItem) [][]listedItem {
 	for name := ""; len(groups) > 0; groups = groups[:len(groups)-1] {
 		last := &groups[len(groups)-1][0]
@@ -197,7 +209,8 @@ func trimCommonPrefixes(groups [][]listedItem) [][]listedItem {
 // listSuspectKeys returns the keys whose versions a truncated page from keyMarker to lastKey can lack, in order.
 func listSuspectKeys(lastKey, prefix, keyMarker string) (keys []string) {
 	for length := len(prefix); length <= len(lastKey); length++ {
-		if key := lastKey[:length]; key > keyMarker && !strings.HasSuffix(key, "/") && (key == lastKey || lastKey[length] <= '/') {
+		if key := lastKey[:length]; key > keyMarker && !strings.HasSuffix(key, "/") &&
+			(key == lastKey || lastKey[length] <= '/') {
 			keys = append(keys, key)
 		}
 	}
@@ -207,7 +220,8 @@ func listSuspectKeys(lastKey, prefix, keyMarker string) (keys []string) {
 // visitGroup visits one element of groupItems. The store lists an object from before versioning as the
 // latest even below newer versions, and with a wrong ETag unless it has exactly one chunk.
 func (c *Client) visitGroup(ctx context.Context, group []listedItem, visit itemVisitor) error {
-	if oldest := &group[len(group)-1]; oldest.Version.Version == NullVersion && (len(group) > 1 || len(oldest.ETag) != plainETagLength) {
+	if oldest := &group[len(group)-1]; oldest.Version.Version == NullVersion &&
+		(len(group) > 1 || len(oldest.ETag) != plainETagLength) {
 		return c.scanKey(ctx, oldest.Key, visit)
 	}
 	for index := range group {
@@ -244,5 +258,9 @@ func (c *Client) scanKey(ctx context.Context, key string, visit itemVisitor) err
 	} else if err != nil {
 		return err
 	}
-	return visit(&listedItem{Version: Version{Object: Object{ObjectRef: unversioned.ObjectRef, LastModified: unversioned.LastModified}, IsLatest: !hasLatest}})
+	return visit(&listedItem{
+		Version: Version{
+			Object: Object{ObjectRef: unversioned.ObjectRef, LastModified: unversioned.LastModified}, IsLatest: !hasLatest,
+		},
+	})
 }

@@ -40,7 +40,9 @@ func startSeaweedFSProxy(t *testing.T, store *s3simtest.Store) bucket.Config {
 	require.NoError(t, err)
 	unprefixed := config
 	unprefixed.Prefix = ""
-	proxy := httptest.NewServer(&buckettest.SeaweedFSProxy{Store: httputil.NewSingleHostReverseProxy(storeURL), Client: buckettest.OpenConfig(t, unprefixed), SDK: store.S3})
+	proxy := httptest.NewServer(&buckettest.SeaweedFSProxy{
+		Store: httputil.NewSingleHostReverseProxy(storeURL), Client: buckettest.OpenConfig(t, unprefixed), SDK: store.S3,
+	})
 	t.Cleanup(proxy.Close)
 	config.Endpoint = proxy.URL
 	return config
@@ -62,16 +64,24 @@ func writeRandomKeys(t *testing.T, client *bucket.Client, random *rand.Rand) map
 	}
 	histories := map[string]keyHistory{}
 	for range 300 {
-		key := []string{generateName("f"), generateName("d") + "-f", generateName("d") + "/", generateName("d") + "/f", "d/" + generateName("f")}[random.IntN(5)]
+		key := []string{
+			generateName("f"), generateName("d") + "-f", generateName("d") + "/", generateName("d") + "/f",
+			"d/" + generateName("f"),
+		}[random.IntN(5)]
 		if strings.HasSuffix(key, "/") {
 			if _, exists := histories[key]; !exists {
-				_, err := client.Put(t.Context(), key, &bucket.Metadata{ContentType: bucket.GuessContentType(key)}, bucket.Condition{})
+				_, err := client.Put(t.Context(), key, &bucket.Metadata{
+					ContentType: bucket.GuessContentType(key),
+				}, bucket.Condition{})
 				require.NoError(t, err)
 				histories[key] = keyHistory{versions: []model.VersionID{""}}
 			}
 			continue
 		}
-		history := keyHistory{versions: slices.Insert(histories[key].versions, 0, putObject(t, client, key, "x").Version), isDeleted: random.IntN(3) == 0}
+		history := keyHistory{
+			versions:  slices.Insert(histories[key].versions, 0, putObject(t, client, key, "x").Version),
+			isDeleted: random.IntN(3) == 0,
+		}
 		if history.isDeleted {
 			marker, err := client.Delete(t.Context(), key, bucket.Condition{Unconditional: true})
 			require.NoError(t, err)
@@ -101,7 +111,9 @@ func sortItems(page *bucket.Page) []bucket.Version {
 }
 
 func readListings(t *testing.T, client *bucket.Client, query bucket.VersionsRequest) (objects, versions []string) {
-	request := bucket.ListRequest{Prefix: query.Prefix, Delimiter: query.Delimiter, StartAfter: query.KeyMarker, Limit: query.Limit}
+	request := bucket.ListRequest{
+		Prefix: query.Prefix, Delimiter: query.Delimiter, StartAfter: query.KeyMarker, Limit: query.Limit,
+	}
 	for isTruncated := true; isTruncated; {
 		page, err := client.List(t.Context(), request)
 		require.NoError(t, err)
@@ -117,7 +129,8 @@ func readListings(t *testing.T, client *bucket.Client, query bucket.VersionsRequ
 		for _, item := range items {
 			versions = append(versions, formatVersion(item.Key, item.Version))
 		}
-		if isTruncated, query.KeyMarker, query.VersionMarker = page.IsTruncated, page.NextKeyMarker, page.NextVersionMarker; isTruncated {
+		if isTruncated, query.KeyMarker, query.VersionMarker = page.IsTruncated, page.NextKeyMarker,
+			page.NextVersionMarker; isTruncated {
 			require.Equal(t, items[len(items)-1].Key, page.NextKeyMarker)
 		}
 	}
@@ -151,8 +164,11 @@ func TestPagedListingsAreCompleteAndOrdered(t *testing.T) {
 	histories := writeRandomKeys(t, client, random)
 	keys := slices.Sorted(maps.Keys(histories))
 	for index := range 40 {
-		query := bucket.VersionsRequest{Prefix: []string{"", "d", "d/", "f"}[index%4], Delimiter: []string{"", "/"}[index/4%2], Limit: 5 + random.IntN(60)}
-		if key := keys[random.IntN(len(keys))]; index >= 8 && strings.HasPrefix(key, query.Prefix) && (query.Delimiter == "" || !strings.Contains(key[len(query.Prefix):], "/")) {
+		query := bucket.VersionsRequest{
+			Prefix: []string{"", "d", "d/", "f"}[index%4], Delimiter: []string{"", "/"}[index/4%2], Limit: 5 + random.IntN(60),
+		}
+		if key := keys[random.IntN(len(keys))]; index >= 8 && strings.HasPrefix(key, query.Prefix) &&
+			(query.Delimiter == "" || !strings.Contains(key[len(query.Prefix):], "/")) {
 			query.KeyMarker = key
 		}
 		expectedObjects, expectedVersions := computeListings(histories, query)

@@ -40,20 +40,23 @@ func (c *Client) PutPointer(ctx context.Context, key string, version model.Versi
 	return nil
 }
 
-// RemovePointer removes the pointer to version of key. It returns nil if that is absent, or if the store refuses the request.
+// RemovePointer removes the pointer to version of key. It returns nil if that is absent, or if the store refuses the
+// request.
 func (c *Client) RemovePointer(ctx context.Context, key string, version model.VersionID) error {
 	pointerKey, _ := encodePointer(key, version)
 	pointer, err := c.Head(ctx, pointerKey, "")
 	if status.Is(err, status.NotFound) {
 		return nil
 	}
-	if err == nil && c.RemoveReservedVersion(ctx, pointerKey, pointer.Version) != nil { // Object Lock permits only a delete marker.
+	// Object Lock permits only a delete marker.
+	if err == nil && c.RemoveReservedVersion(ctx, pointerKey, pointer.Version) != nil {
 		_, err = c.Delete(ctx, pointerKey, Condition{Unconditional: true})
 	}
 	return ignorePointerRefusal(err)
 }
 
-// ReadPointer returns the key and the version that the object at pointerKey names. It fails with status.NotFound if that is no pointer.
+// ReadPointer returns the key and the version that the object at pointerKey names. It fails with status.NotFound if
+// that is no pointer.
 func (c *Client) ReadPointer(ctx context.Context, pointerKey string) (model.ObjectRef, error) {
 	pointer, err := c.Head(ctx, pointerKey, "")
 	if err != nil {

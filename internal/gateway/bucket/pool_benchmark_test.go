@@ -22,12 +22,18 @@ func BenchmarkConnections(b *testing.B) {
 	requestSigner := &signer{host: address.Host, region: "us-east-1", service: "s3"}
 	pool := &connectionPool{dialer: dialer{address: address}}
 	defer pool.closeIdle()
-	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleCount, DisableCompression: true, WriteBufferSize: 16 << 10, ReadBufferSize: 16 << 10}
+	transport := &http.Transport{
+		MaxIdleConnsPerHost: maxIdleCount, DisableCompression: true, WriteBufferSize: 16 << 10, ReadBufferSize: 16 << 10,
+	}
 	defer transport.CloseIdleConnections()
 	const path = "/claims/north/2027/123456/scan.pdf"
-	for _, sent := range []*request{{operation: headObject, path: path}, {operation: putObject, path: path, body: [][]byte{make([]byte, 4096)}}} {
+	for _, sent := range []*request{
+		{operation: headObject, path: path}, {operation: putObject, path: path, body: [][]byte{make([]byte, 4096)}},
+	} {
 		signRequest := func(buffer []byte) []byte {
-			return requestSigner.appendHead(buffer[:0], sent, aws.Credentials{AccessKeyID: "id", SecretAccessKey: "secret"}, time.Now())
+			return requestSigner.appendHead(buffer[:0], sent, aws.Credentials{
+				AccessKeyID: "id", SecretAccessKey: "secret",
+			}, time.Now())
 		}
 		template, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(signRequest(nil))))
 		require.NoError(b, err)

@@ -15,7 +15,9 @@ func TestPoolRetainsNoConnectionThatHasLeftIt(t *testing.T) {
 	var references []weak.Pointer[connection]
 	for range 100 {
 		stream, _ := net.Pipe()
-		pool.idle = append(pool.idle, &connection{Conn: stream, isReusable: true, idleSince: time.Now().Add(-2 * maxIdleTime)})
+		pool.idle = append(pool.idle, &connection{
+			Conn: stream, isReusable: true, idleSince: time.Now().Add(-2 * maxIdleTime),
+		})
 		references = append(references, weak.Make(pool.idle[len(pool.idle)-1]))
 	}
 	for range 50 { // Each release evicts the oldest connection.

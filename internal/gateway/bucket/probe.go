@@ -59,7 +59,9 @@ type Capabilities struct {
 }
 
 // allCapabilities are those of Amazon S3, which a Client without Config.RequireProbe assumes.
-var allCapabilities = Capabilities{true, true, true, true, true, true, true, true, true, true, true, true, true, true, true, true}
+var allCapabilities = Capabilities{
+	true, true, true, true, true, true, true, true, true, true, true, true, true, true, true, true,
+}
 
 // GetCapabilities returns the result of Probe. While a required probe is outstanding or versioning is
 // suspended, it and every write also return status.Unavailable.
@@ -86,8 +88,8 @@ func (c *Client) IfMatchNeedsObject() bool {
 	return capabilities.IfMatchNeedsObject
 }
 
-// ListsVersionsByStart reports whether the store lists the versions of a key by the start of their writes, although their end decides which is current.
-// It fails while the probe is outstanding.
+// ListsVersionsByStart reports whether the store lists the versions of a key by the start of their writes, although
+// their end decides which is current. It fails while the probe is outstanding.
 func (c *Client) ListsVersionsByStart() (bool, error) {
 	if capabilities := c.capabilities.Load(); capabilities != nil {
 		return !capabilities.OrderedListings, nil
@@ -110,7 +112,10 @@ func (c *Client) Probe(ctx context.Context) error {
 	if err := c.CheckVersioning(ctx); err != nil {
 		return err
 	}
-	p := &prober{client: &Client{config: c.config, store: c.store, bucketPath: c.bucketPath}, key: probePrefix + rand.Text() + "/object"}
+	p := &prober{
+		client: &Client{config: c.config, store: c.store, bucketPath: c.bucketPath},
+		key:    probePrefix + rand.Text() + "/object",
+	}
 	p.client.capabilities.Store(&allCapabilities)
 	defer p.removeVersions(ctx, p.key)
 	defer p.removeVersions(ctx, p.getMarkerKey())
@@ -121,7 +126,8 @@ func (c *Client) Probe(ctx context.Context) error {
 	}
 	if isRefused(err) {
 		return status.Errorf(status.Unsupported, "bucket %q refuses a request that the gateway needs: %v; "+
-			"check the gateway's permissions, and set --sse and --sse-kms-key-id if the bucket policy requires encryption headers", c.config.Bucket, err)
+			"check the gateway's permissions, "+
+			"and set --sse and --sse-kms-key-id if the bucket policy requires encryption headers", c.config.Bucket, err)
 	} else if err != nil {
 		return fmt.Errorf("probe bucket %q: %w", c.config.Bucket, err)
 	}
@@ -133,7 +139,8 @@ func (c *Client) Probe(ctx context.Context) error {
 	c.storeCapabilities(found)
 	c.capabilities.Store(&found)
 	if found != allCapabilities {
-		slog.Warn("the store lacks some features of Amazon S3; using safe equivalents", "capabilities", fmt.Sprintf("%+v", found))
+		slog.Warn("the store lacks some features of Amazon S3; using safe equivalents",
+			"capabilities", fmt.Sprintf("%+v", found))
 	}
 	return nil
 }
@@ -153,17 +160,21 @@ func (p *prober) findCapabilities(ctx context.Context) (found Capabilities, err 
 		{&found.ConditionalBatchDelete, p.deleteObjects, writeConditions[:1]},
 		{&found.IfMatchNeedsObject, p.putOverDeleteMarker, writeConditions[:1]},
 	} {
-		if *test.result, err = retryTest(ctx, func() (bool, error) { return p.isEnforced(ctx, test.write, test.failures) }); err != nil {
+		if *test.result, err = retryTest(ctx, func() (bool, error) {
+			return p.isEnforced(ctx, test.write, test.failures)
+		}); err != nil {
 			return found, err
 		}
 		if !conditionalPut {
 			return found, status.Errorf(status.Unsupported,
-				"the store does not enforce If-Match and If-None-Match on PutObject, so an export could overwrite an object client's write")
+				"the store does not enforce If-Match and If-None-Match on PutObject, "+
+					"so an export could overwrite an object client's write")
 		}
 	}
 	for result, test := range map[*bool]func(context.Context) (bool, error){
-		&found.HeadCountsTags: p.isTagCountReported, &found.FlatKeys: p.hasFlatKeys, &found.UploadsRankByStart: p.ranksUploadsByStart,
-		&found.LiteralKeys: p.hasLiteralKeys, &found.OrderedListings: p.hasOrderedListings,
+		&found.HeadCountsTags: p.isTagCountReported, &found.FlatKeys: p.hasFlatKeys,
+		&found.UploadsRankByStart: p.ranksUploadsByStart,
+		&found.LiteralKeys:        p.hasLiteralKeys, &found.OrderedListings: p.hasOrderedListings,
 		&found.UntaggedKeyMarkers: p.hasUntaggedKeyMarkers,
 	} {
 		if *result, err = retryTest(ctx, func() (bool, error) { return test(ctx) }); err != nil {
@@ -179,7 +190,9 @@ func (p *prober) findCapabilities(ctx context.Context) (found Capabilities, err 
 		return found, err
 	}
 	if found.ListsBelowObjects = found.FlatKeys; !found.FlatKeys {
-		if found.ListsBelowObjects, err = retryTest(ctx, func() (bool, error) { return p.listsBelowObjects(ctx) }); err != nil {
+		if found.ListsBelowObjects, err = retryTest(ctx, func() (bool, error) {
+			return p.listsBelowObjects(ctx)
+		}); err != nil {
 			return found, err
 		}
 	}
@@ -222,11 +235,14 @@ func (c *Client) CheckVersioning(ctx context.Context) error {
 	})
 	c.isUnversioned.Store(result.Status != "Enabled" || excludedIndex >= 0)
 	if excludedIndex >= 0 {
-		return status.Errorf(status.Unsupported, "bucket %q excludes %q from versioning, so an export could destroy an object: remove that exclusion, or serve another --prefix",
+		return status.Errorf(status.Unsupported,
+			"bucket %q excludes %q from versioning, so an export could destroy an object: remove that exclusion, "+
+				"or serve another --prefix",
 			c.config.Bucket, result.ExcludedPrefixes[excludedIndex])
 	}
 	if result.Status != "Enabled" {
-		return status.Errorf(status.Unsupported, "bucket %q has versioning status %q, expected \"Enabled\": snapshot reads and conflict copies need old versions",
+		return status.Errorf(status.Unsupported,
+			"bucket %q has versioning status %q, expected \"Enabled\": snapshot reads and conflict copies need old versions",
 			c.config.Bucket, result.Status)
 	}
 	return nil
@@ -243,7 +259,8 @@ func retryTest(ctx context.Context, test func() (bool, error)) (bool, error) {
 	}
 }
 
-var errProbeObjectChanged = status.Errorf(status.Unavailable, "a delayed request of an earlier attempt changed the probe object")
+var errProbeObjectChanged = status.Errorf(status.Unavailable,
+	"a delayed request of an earlier attempt changed the probe object")
 
 type prober struct {
 	client *Client

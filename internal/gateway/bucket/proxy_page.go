@@ -24,7 +24,8 @@ var resultPattern = regexp.MustCompile(
 // isProxyPage reports whether nothing shows that response, which has a successful status, is the store's.
 // A proxy can serve a static page, with status 200 and an ETag, for every request.
 func isProxyPage(request *request, response *response) bool {
-	if response.httpStatus == http.StatusNoContent || response.header.Get("X-Amz-Request-Id") != "" || response.header.Get("X-Amz-Version-Id") != "" {
+	if response.httpStatus == http.StatusNoContent || response.header.Get("X-Amz-Request-Id") != "" ||
+		response.header.Get("X-Amz-Version-Id") != "" {
 		switch request.operation { // A page that the proxy fetches from another bucket has those ids.
 		case getObject, getObjectRange:
 			return false // sendRead checks the reads of objects.
@@ -55,11 +56,12 @@ func isRequestedVersion(actual, requested model.VersionID) bool {
 
 // canBePage reports whether object, the result of a HEAD of version, is an HTML page or another version.
 func canBePage(object *Object, version model.VersionID) bool {
-	return !isRequestedVersion(object.Version, version) && (isHTML(object.Metadata.ContentType) && object.Size > 0 || version != "" && object.Version != version)
+	return !isRequestedVersion(object.Version, version) &&
+		(isHTML(object.Metadata.ContentType) && object.Size > 0 || version != "" && object.Version != version)
 }
 
-// ConfirmObject fails unless a document of the store shows that object, the result of a HEAD of the current version, exists.
-// The headers alone do not tell it from a page that a proxy has fetched from another bucket.
+// ConfirmObject fails unless a document of the store shows that object, the result of a HEAD of the current version,
+// exists. The headers alone do not tell it from a page that a proxy has fetched from another bucket.
 func (c *Client) ConfirmObject(ctx context.Context, object *Object) error {
 	if object.Version != NullVersion {
 		if _, err := c.GetTags(ctx, object.Key, object.Version); err == nil {
@@ -72,7 +74,8 @@ func (c *Client) ConfirmObject(ctx context.Context, object *Object) error {
 // confirmByListing fails unless a listing has object, the result of a HEAD of version.
 func (c *Client) confirmByListing(ctx context.Context, object *Object, version model.VersionID) error {
 	capabilities, _ := c.GetCapabilities()
-	if object.Refusal != nil || c.isMarkerKey(object.Key) && (object.Size == 0 || !capabilities.FlatKeys) { // Some stores list no versions of a marker.
+	// Some stores list no versions of a marker.
+	if object.Refusal != nil || c.isMarkerKey(object.Key) && (object.Size == 0 || !capabilities.FlatKeys) {
 		return nil
 	}
 	isListed := false
@@ -88,7 +91,9 @@ func (c *Client) confirmByListing(ctx context.Context, object *Object, version m
 			return nil
 		}
 	}
-	return status.Errorf(status.Unavailable, "HEAD can describe a page of a proxy: key %q has no listed version %q with ETag %s", object.Key, object.Version, object.ETag)
+	return status.Errorf(status.Unavailable,
+		"HEAD can describe a page of a proxy: key %q has no listed version %q with ETag %s", object.Key,
+		object.Version, object.ETag)
 }
 
 // sendRead sends read, and fails if the response is a page that has neither the version id nor the ETag of source.
@@ -97,19 +102,23 @@ func (c *Client) sendRead(ctx context.Context, read *request, source *model.Obje
 	if err != nil || isRequestedVersion(getVersionID(response.header), source.Version) {
 		return response, err
 	}
-	if etag := quoteETag(strings.TrimPrefix(response.header.Get("Etag"), "W/")); source.ETag != "" && etag != source.ETag && (etag != "" || isHTML(response.header.Get("Content-Type"))) {
-		return nil, newTransportError(read, true, fmt.Errorf("the response is a page with ETag %s, expected %s", etag, source.ETag))
+	if etag := quoteETag(strings.TrimPrefix(response.header.Get("Etag"), "W/")); source.ETag != "" &&
+		etag != source.ETag && (etag != "" || isHTML(response.header.Get("Content-Type"))) {
+		return nil, newTransportError(read, true,
+			fmt.Errorf("the response is a page with ETag %s, expected %s", etag, source.ETag))
 	}
 	return response, nil
 }
 
 func newProxyPageError(request *request, response *response) *Error {
-	failure := newTransportError(request, true, errors.New("the response is a web page, or has no request id, version id or S3 document"))
+	failure := newTransportError(request, true,
+		errors.New("the response is a web page, or has no request id, version id or S3 document"))
 	failure.HTTPStatus, failure.isFromProxy, failure.pageHeader = response.httpStatus, true, response.header
 	return failure
 }
 
-// checkHeadResponse fails if response names a version but lacks a header that describes it, which a proxy can omit. A listing then supplies it.
+// checkHeadResponse fails if response names a version but lacks a header that describes it, which a proxy can omit. A
+// listing then supplies it.
 func checkHeadResponse(request *request, response *response) error {
 	for _, name := range []string{"Content-Length", "Etag", "Last-Modified"} {
 		if response.header.Get(name) == "" && response.header.Get("X-Amz-Version-Id") != "" {
@@ -144,7 +153,8 @@ func decodeListedObject(headErr error, listed *Version) *Object {
 	return nil
 }
 
-// completeObject gives object, the result of a HEAD without a length, that of its listed version. checkHeadResponse covers only named versions.
+// completeObject gives object, the result of a HEAD without a length, that of its listed version. checkHeadResponse
+// covers only named versions.
 func (c *Client) completeObject(ctx context.Context, object *Object) error {
 	isListed := false
 	err := c.ScanHistory(ctx, object.Key, func(candidate *Version) bool {
@@ -156,5 +166,7 @@ func (c *Client) completeObject(ctx context.Context, object *Object) error {
 	if err != nil || isListed || c.isMarkerKey(object.Key) { // Some stores list no versions of a marker.
 		return err
 	}
-	return status.Errorf(status.Unavailable, "the response to the HEAD of key %q has no Content-Length header, and no listing has its version %q", object.Key, object.Version)
+	return status.Errorf(status.Unavailable,
+		"the response to the HEAD of key %q has no Content-Length header, and no listing has its version %q", object.Key,
+		object.Version)
 }

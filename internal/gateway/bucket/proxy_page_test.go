@@ -51,9 +51,14 @@ func sendRequestsToPage(t *testing.T, page string, headerNames ...string) *Clien
 	_, putErr := client.Put(ctx, "a", nil, Condition{})
 	_, deleteErr := client.Delete(ctx, "a", Condition{ETag: `"1"`})
 	for name, err := range map[string]error{
-		"Head": headErr, "Head of a version": versionErr, "GetTags": tagsErr, "HasUploads": uploadsErr, "Put": putErr, "Delete": deleteErr, "CheckVersioning": client.CheckVersioning(ctx),
-		"ReadRange":      client.ReadRange(ctx, &model.ObjectRef{Key: "a", Version: "1", ETag: `"1"`, Size: size}, 0, make([]byte, size)),
-		"ReadRange null": client.ReadRange(ctx, &model.ObjectRef{Key: "a", Version: NullVersion, ETag: `"1"`, Size: size}, 0, make([]byte, size)),
+		"Head": headErr, "Head of a version": versionErr, "GetTags": tagsErr, "HasUploads": uploadsErr, "Put": putErr,
+		"Delete": deleteErr, "CheckVersioning": client.CheckVersioning(ctx),
+		"ReadRange": client.ReadRange(ctx, &model.ObjectRef{
+			Key: "a", Version: "1", ETag: `"1"`, Size: size,
+		}, 0, make([]byte, size)),
+		"ReadRange null": client.ReadRange(ctx, &model.ObjectRef{
+			Key: "a", Version: NullVersion, ETag: `"1"`, Size: size,
+		}, 0, make([]byte, size)),
 	} {
 		require.Equal(t, status.Unavailable, status.GetCode(err), "%s: %v", name, err)
 	}
@@ -65,7 +70,9 @@ func TestUnversionedObjectIsReadWithoutRequestIDs(t *testing.T) {
 	client, _ := openMockClient(t, func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Del("X-Amz-Request-Id")
 		if request.URL.Query().Has("versions") {
-			_, _ = io.WriteString(writer, `<ListVersionsResult><Version><Key>served/a</Key><VersionId>null</VersionId><IsLatest>true</IsLatest><ETag>"1"</ETag><Size>4</Size></Version></ListVersionsResult>`)
+			_, _ = io.WriteString(writer,
+				`<ListVersionsResult><Version><Key>served/a</Key><VersionId>null</VersionId><IsLatest>true</IsLatest>`+
+					`<ETag>"1"</ETag><Size>4</Size></Version></ListVersionsResult>`)
 			return
 		}
 		writer.Header().Set("ETag", `"1"`)

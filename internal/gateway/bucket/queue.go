@@ -104,7 +104,8 @@ func (q *queueConsumer) run(ctx context.Context) {
 func (q *queueConsumer) changeReceiverCount(delta int32) bool {
 	for {
 		count := q.receiverCount.Load()
-		if isInRange := count+delta >= 1 && count+delta <= maxReceiverCount; !isInRange || q.receiverCount.CompareAndSwap(count, count+delta) {
+		if isInRange := count+delta >= 1 && count+delta <= maxReceiverCount; !isInRange ||
+			q.receiverCount.CompareAndSwap(count, count+delta) {
 			return isInRange
 		}
 	}
@@ -192,8 +193,8 @@ func (q *queueConsumer) handleBatch(ctx context.Context, batch *messageBatch) er
 	return q.deleteBatch(ctx, receipts)
 }
 
-// adaptHandlerLimit leaves an overload in the queue. Otherwise receiving each event many times would take the CPU of the imports.
-// A few busy directories do not count, because the events of all others would wait behind theirs.
+// adaptHandlerLimit leaves an overload in the queue. Otherwise receiving each event many times would take the CPU of
+// the imports. A few busy directories do not count, because the events of all others would wait behind theirs.
 func (q *queueConsumer) adaptHandlerLimit(startTime time.Time, events []Event, results []error) {
 	pendingPrefixes := map[string]bool{}
 	for index, err := range results {
@@ -276,16 +277,20 @@ func (q *queueConsumer) deleteBatch(ctx context.Context, receipts []receiptEntry
 	return err
 }
 
-func (q *queueConsumer) call(ctx context.Context, operation *operation, extraTimeout time.Duration, parameters any) (*response, error) {
+func (q *queueConsumer) call(
+	ctx context.Context, operation *operation, extraTimeout time.Duration, parameters any,
+) (*response, error) {
 	body, err := json.Marshal(parameters)
 	if err != nil {
 		return nil, err
 	}
 	return q.client.queue.send(ctx, &request{
-		operation:    operation,
-		subject:      q.client.config.QueueURL,
-		path:         "/",
-		headers:      []field{{"content-type", "application/x-amz-json-1.0"}, {"x-amz-target", "AmazonSQS." + operation.name}},
+		operation: operation,
+		subject:   q.client.config.QueueURL,
+		path:      "/",
+		headers: []field{
+			{"content-type", "application/x-amz-json-1.0"}, {"x-amz-target", "AmazonSQS." + operation.name},
+		},
 		body:         [][]byte{body},
 		extraTimeout: extraTimeout,
 	})

@@ -28,8 +28,10 @@ func TestBacklogAddsReceiversAlthoughBatchesArePartial(t *testing.T) {
 				putObject(t, client, fmt.Sprint(index), "body")
 			}
 			require.NoError(t, store.Admin.SetFaults(t.Context(), control.Faults{
-				Feed:  control.FeedFaults{BatchLimit: batchLimit},
-				Rules: []control.Rule{{Action: control.Delay, Delay: 500 * time.Millisecond, Operations: []string{"ReceiveMessage"}}},
+				Feed: control.FeedFaults{BatchLimit: batchLimit},
+				Rules: []control.Rule{
+					{Action: control.Delay, Delay: 500 * time.Millisecond, Operations: []string{"ReceiveMessage"}},
+				},
 			}))
 			var consumer sync.WaitGroup
 			t.Cleanup(consumer.Wait)

@@ -84,10 +84,12 @@ func (c *Client) sendHead(ctx context.Context, key string, version model.Version
 	if err := c.rejectDirectory(ctx, object); err != nil {
 		return nil, err
 	}
-	if err := checkHeadResponse(request, response); err != nil && !c.isMarkerKey(key) { // Some stores list no versions of a marker.
+	// Some stores list no versions of a marker.
+	if err := checkHeadResponse(request, response); err != nil && !c.isMarkerKey(key) {
 		return nil, err
 	}
-	object.lacksLength = response.header.Get("Content-Length") == "" && object.ETag != emptyETag && object.ETag != directoryETag
+	object.lacksLength = response.header.Get("Content-Length") == "" && object.ETag != emptyETag &&
+		object.ETag != directoryETag
 	return object, nil
 }
 

@@ -17,7 +17,8 @@ var (
 		Buckets: prometheus.ExponentialBuckets(0.001, 4, 8),
 	}, []string{"operation"})
 	requestErrors = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "duplexfs_bucket_request_errors_total", Help: "S3 and SQS requests that failed for a reason other than an absent key or a failed condition.",
+		Name: "duplexfs_bucket_request_errors_total",
+		Help: "S3 and SQS requests that failed for a reason other than an absent key or a failed condition.",
 	}, []string{"operation"})
 	sentBytes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "duplexfs_bucket_sent_bytes_total", Help: "Body bytes of S3 and SQS requests.",

@@ -136,7 +136,8 @@ func (s *signer) appendHead(buffer []byte, request *request, credentials aws.Cre
 	if isPresigned {
 		buffer = append(hex.AppendEncode(append(buffer, "&X-Amz-Signature="...), signature), " HTTP/1.1\r\n"...)
 	} else {
-		buffer = appendStrings(buffer, " HTTP/1.1\r\nAuthorization: ", signingAlgorithm, " Credential=", credentials.AccessKeyID,
+		buffer = appendStrings(buffer, " HTTP/1.1\r\nAuthorization: ", signingAlgorithm, " Credential=",
+			credentials.AccessKeyID,
 			"/", context.scope, ", SignedHeaders=", signedHeaders, ", Signature=")
 		buffer = append(hex.AppendEncode(buffer, signature), "\r\n"...)
 	}

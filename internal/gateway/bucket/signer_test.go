@@ -21,7 +21,10 @@ func TestSignatureEqualsTheSDKs(t *testing.T) {
 		options.DisableURIPathEscaping, options.DisableHeaderHoisting = true, true
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		credentials := aws.Credentials{AccessKeyID: "AKID", SecretAccessKey: "secret", SessionToken: rapid.SampledFrom([]string{"", "to/ken+="}).Draw(t, "token")}
+		credentials := aws.Credentials{
+			AccessKeyID: "AKID", SecretAccessKey: "secret",
+			SessionToken: rapid.SampledFrom([]string{"", "to/ken+="}).Draw(t, "token"),
+		}
 		input := &request{
 			operation: rapid.SampledFrom([]*operation{headObject, putObject, receiveMessage}).Draw(t, "operation"),
 			path:      "/bucket/" + rapid.String().Draw(t, "key"),
@@ -33,7 +36,8 @@ func TestSignatureEqualsTheSDKs(t *testing.T) {
 		if input.operation == receiveMessage {
 			service, payloadHash = "sqs", hex.EncodeToString(sha256.New().Sum(nil))
 		}
-		head := (&signer{host: "store.test:9000", region: "eu-west-1", service: service}).appendHead(nil, input, credentials, signingTime)
+		head := (&signer{host: "store.test:9000", region: "eu-west-1", service: service}).appendHead(nil, input,
+			credentials, signingTime)
 		actual, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(head)))
 		require.NoError(t, err)
 		require.Equal(t, input.path, actual.URL.Path)
@@ -41,7 +45,8 @@ func TestSignatureEqualsTheSDKs(t *testing.T) {
 		expected := actual.Clone(t.Context())
 		expected.Header.Del("Authorization")
 		if !input.operation.createsVersion {
-			require.NoError(t, reference.SignHTTP(t.Context(), credentials, expected, payloadHash, service, "eu-west-1", signingTime))
+			require.NoError(t,
+				reference.SignHTTP(t.Context(), credentials, expected, payloadHash, service, "eu-west-1", signingTime))
 			require.Equal(t, expected.Header.Get("Authorization"), actual.Header.Get("Authorization"))
 			return
 		}
@@ -50,7 +55,8 @@ func TestSignatureEqualsTheSDKs(t *testing.T) {
 		require.Len(t, signature, 64)
 		query.Del("X-Amz-Signature")
 		expected.URL.RawQuery = query.Encode()
-		signedURL, _, err := reference.PresignHTTP(t.Context(), credentials, expected, payloadHash, service, "eu-west-1", signingTime)
+		signedURL, _, err := reference.PresignHTTP(t.Context(), credentials, expected, payloadHash, service,
+			"eu-west-1", signingTime)
 		require.NoError(t, err)
 		require.Contains(t, signedURL, signature)
 	})

@@ -43,7 +43,8 @@ func TestExactlyOneConcurrentConditionalPutSucceeds(t *testing.T) {
 	var writers sync.WaitGroup
 	for index := range 32 {
 		writers.Go(func() {
-			if _, err := client.Put(t.Context(), "a", nil, bucket.Condition{ETag: base.ETag}, fmt.Append(nil, index)); err == nil {
+			if _, err := client.Put(t.Context(), "a", nil, bucket.Condition{ETag: base.ETag},
+				fmt.Append(nil, index)); err == nil {
 				successCount.Add(1)
 			}
 		})
@@ -121,7 +122,9 @@ func TestListPagesThroughUnusualKeys(t *testing.T) {
 func TestPrefixIsNotAnObjectAndEndsWithItsLastKey(t *testing.T) {
 	client := buckettest.Open(t)
 	putObject(t, client, "kept/a", "body")
-	_, err := client.Delete(t.Context(), "removed/a", bucket.Condition{ETag: putObject(t, client, "removed/a", "body").ETag})
+	_, err := client.Delete(t.Context(), "removed/a", bucket.Condition{
+		ETag: putObject(t, client, "removed/a", "body").ETag,
+	})
 	require.NoError(t, err)
 	for _, key := range []string{"kept", "kept/"} {
 		_, err := client.Head(t.Context(), key, "")
@@ -144,7 +147,9 @@ func TestDeleteObjectsReportsEachKey(t *testing.T) {
 	putObject(t, client, "overwritten", "new")
 	results, err := client.DeleteObjects(t.Context(), deletions, 0)
 	require.NoError(t, err)
-	for index, expected := range [][2]status.Code{{status.Stale, status.OK}, {status.OK, status.NotFound}, {status.OK, status.NotFound}} {
+	for index, expected := range [][2]status.Code{
+		{status.Stale, status.OK}, {status.OK, status.NotFound}, {status.OK, status.NotFound},
+	} {
 		requireCode(t, expected[0], results[index].Err)
 		_, err := client.Head(t.Context(), deletions[index].Key, "")
 		requireCode(t, expected[1], err)

@@ -18,7 +18,8 @@ type storedCapabilities struct {
 func loadCapabilities(config *Config) *Capabilities {
 	var stored storedCapabilities
 	encoded, err := os.ReadFile(config.CapabilitiesPath)
-	if err != nil || json.Unmarshal(encoded, &stored) != nil || stored.Endpoint != config.Endpoint || stored.Bucket != config.Bucket {
+	if err != nil || json.Unmarshal(encoded, &stored) != nil || stored.Endpoint != config.Endpoint ||
+		stored.Bucket != config.Bucket {
 		return nil
 	}
 	return &stored.Capabilities

@@ -63,7 +63,8 @@ func (c *Client) HasUnansweredTransfers(kind TransferKind, minAge time.Duration)
 	return since != 0 && clock.Now()-since > minAge
 }
 
-// ProbeTransfers sends a request of kind for a reserved key. It tells a fault of this gateway from a fault of some keys.
+// ProbeTransfers sends a request of kind for a reserved key. It tells a fault of this gateway from a fault of some
+// keys.
 func (c *Client) ProbeTransfers(ctx context.Context, kind TransferKind) (err error) {
 	switch kind {
 	case TransferDownload:
@@ -82,12 +83,15 @@ func (c *Client) ProbeTransfers(ctx context.Context, kind TransferKind) (err err
 	return nil
 }
 
-// TakeFailureBalance returns the count of requests that got a server error or no response since its last call, less that of the others.
+// TakeFailureBalance returns the count of requests that got a server error or no response since its last call, less
+// that of the others.
 func (c *Client) TakeFailureBalance() int64 { return c.store.failureBalance.Swap(0) }
 
-// ProbeAvailability sends one HEAD for a reserved key, without a retry. It returns a server error or the lack of a response, and otherwise nil.
+// ProbeAvailability sends one HEAD for a reserved key, without a retry. It returns a server error or the lack of a
+// response, and otherwise nil.
 func (c *Client) ProbeAvailability(ctx context.Context) error {
-	if _, err := c.store.sendOnce(ctx, c.newRequest(headObject, transferProbeKey), retriedTimeout); status.Is(err, status.Unavailable) {
+	if _, err := c.store.sendOnce(ctx, c.newRequest(headObject, transferProbeKey), retriedTimeout); status.Is(err,
+		status.Unavailable) {
 		return err
 	}
 	return nil

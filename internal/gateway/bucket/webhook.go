@@ -31,21 +31,22 @@ func (c *Client) serveWebhook(ctx context.Context, handle EventHandler) error {
 
 // newWebhookHandler answers 200 only after handle has succeeded, so that the store retries otherwise.
 func (c *Client) newWebhookHandler(handle EventHandler) http.Handler {
-	return httpserver.RequireToken(c.webhookToken, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxWebhookBytes))
-		if err != nil {
-			http.Error(writer, err.Error(), http.StatusRequestEntityTooLarge)
-			return
-		}
-		if len(body) == 0 { // a connectivity check
-			return
-		}
-		events, err := c.appendEvents(nil, string(body))
-		if err != nil {
-			malformedMessages.Inc()
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-		} else if err := cmp.Or(handle(request.Context(), events)...); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		}
-	}))
+	return httpserver.RequireToken(c.webhookToken,
+		http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxWebhookBytes))
+			if err != nil {
+				http.Error(writer, err.Error(), http.StatusRequestEntityTooLarge)
+				return
+			}
+			if len(body) == 0 { // a connectivity check
+				return
+			}
+			events, err := c.appendEvents(nil, string(body))
+			if err != nil {
+				malformedMessages.Inc()
+				http.Error(writer, err.Error(), http.StatusBadRequest)
+			} else if err := cmp.Or(handle(request.Context(), events)...); err != nil {
+				http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			}
+		}))
 }

@@ -79,7 +79,9 @@ func hashSegments(digest hash.Hash, segments [][]byte) []byte {
 }
 
 // Put writes the concatenation of body to key. metadata may be nil.
-func (c *Client) Put(ctx context.Context, key string, metadata *Metadata, condition Condition, body ...[]byte) (model.ObjectRef, error) {
+func (c *Client) Put(
+	ctx context.Context, key string, metadata *Metadata, condition Condition, body ...[]byte,
+) (model.ObjectRef, error) {
 	if _, err := c.prepareWrite(ctx, key, condition); err != nil {
 		return model.ObjectRef{}, err
 	}
@@ -101,13 +103,16 @@ func (c *Client) Put(ctx context.Context, key string, metadata *Metadata, condit
 
 // Copy writes the bytes and tags of source, at most 5 GB, to key. A nil metadata keeps the content
 // headers and user metadata of source. It returns status.Unsupported without Capabilities.ConditionalCopy.
-func (c *Client) Copy(ctx context.Context, key string, source *model.ObjectRef, metadata *Metadata, condition Condition) (model.ObjectRef, error) {
+func (c *Client) Copy(
+	ctx context.Context, key string, source *model.ObjectRef, metadata *Metadata, condition Condition,
+) (model.ObjectRef, error) {
 	capabilities, err := c.prepareWrite(ctx, key, condition)
 	if err != nil {
 		return model.ObjectRef{}, err
 	}
 	if !capabilities.ConditionalCopy && !condition.Unconditional {
-		return model.ObjectRef{}, status.Errorf(status.Unsupported, "copy to %q: the store ignores conditions on CopyObject", key)
+		return model.ObjectRef{}, status.Errorf(status.Unsupported,
+			"copy to %q: the store ignores conditions on CopyObject", key)
 	}
 	request := c.newRequest(copyObject, key)
 	c.addCopySource(request, source, source.Size)

@@ -24,12 +24,16 @@ func newTestService(t *testing.T) *Service {
 }
 
 // importObject writes random bytes to key, and returns them with the snapshot that refers to them.
-func importObject(t *testing.T, service *Service, key string, size int, metadata *bucket.Metadata) ([]byte, *model.Snapshot) {
+func importObject(
+	t *testing.T, service *Service, key string, size int, metadata *bucket.Metadata,
+) ([]byte, *model.Snapshot) {
 	data := make([]byte, size)
 	rand.Read(data)
 	object, err := service.bucket.Put(t.Context(), key, metadata, bucket.Condition{Unconditional: true}, data)
 	require.NoError(t, err)
-	stat := model.Stat{Kind: model.KindFile, Size: object.Size, Attributes: model.Attributes{Mode: 0o640, UID: 7, ModifyTime: 9}}
+	stat := model.Stat{
+		Kind: model.KindFile, Size: object.Size, Attributes: model.Attributes{Mode: 0o640, UID: 7, ModifyTime: 9},
+	}
 	return data, &model.Snapshot{Stat: stat, Extents: model.Extents{{Length: object.Size, Object: &object}}}
 }
 
@@ -44,14 +48,22 @@ func TestEditAndRenameKeepBytesMetadataAndTags(t *testing.T) {
 	for name, test := range map[string]struct {
 		size   int
 		isEdit bool
-	}{"small edit": {1000, true}, "small rename": {1000, false}, "large edit": {24 << 20, true}, "large rename": {9 << 20, false}} {
+	}{
+		"small edit": {1000, true}, "small rename": {1000, false}, "large edit": {24 << 20, true},
+		"large rename": {9 << 20, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			expected, snapshot := importObject(t, service, name, test.size, original)
 			origin := snapshot.Extents[0].Object
-			upload := &Upload{Key: name + ".txt", Snapshot: snapshot, Origin: origin, UserMetadata: map[string]string{"export": "new", "replaces": ""}}
+			upload := &Upload{
+				Key: name + ".txt", Snapshot: snapshot, Origin: origin,
+				UserMetadata: map[string]string{"export": "new", "replaces": ""},
+			}
 			if test.isEdit {
 				upload.Key, upload.Condition.ETag = origin.Key, origin.ETag
-				snapshot.Extents = snapshot.Extents.Overlay(model.Extents{{Offset: origin.Size / 2, Length: 4, Data: []byte("edit")}})
+				snapshot.Extents = snapshot.Extents.Overlay(model.Extents{
+					{Offset: origin.Size / 2, Length: 4, Data: []byte("edit")},
+				})
 				copy(expected[origin.Size/2:], "edit")
 			}
 			written, err := service.Upload(t.Context(), upload)
@@ -78,7 +90,9 @@ func TestEditAndRenameKeepBytesMetadataAndTags(t *testing.T) {
 
 func TestNewSparseFileGetsZerosAndContentType(t *testing.T) {
 	service := newTestService(t)
-	snapshot := &model.Snapshot{Stat: model.Stat{Kind: model.KindFile, Size: 6}, Extents: model.Extents{{Offset: 2, Length: 2, Data: []byte("ab")}}}
+	snapshot := &model.Snapshot{
+		Stat: model.Stat{Kind: model.KindFile, Size: 6}, Extents: model.Extents{{Offset: 2, Length: 2, Data: []byte("ab")}},
+	}
 	temporary, err := service.Upload(t.Context(), &Upload{Key: "scan", Snapshot: snapshot})
 	require.NoError(t, err)
 	_, err = service.Upload(t.Context(), &Upload{Key: "scan.pdf", Snapshot: snapshot, Origin: &temporary})
@@ -137,7 +151,9 @@ func TestPlannedPartsCoverTheFileWithinTheLimits(t *testing.T) {
 		var size uint64
 		for _, count := range rapid.SliceOfN(rapid.Uint64Range(1, 30), 1, 20).Draw(t, "lengths") {
 			if rapid.Bool().Draw(t, "isObject") {
-				extents = append(extents, model.Extent{Offset: size, Length: count * unit, Object: &model.ObjectRef{}, SourceOffset: size + 7})
+				extents = append(extents, model.Extent{
+					Offset: size, Length: count * unit, Object: &model.ObjectRef{}, SourceOffset: size + 7,
+				})
 			}
 			size += count * unit
 		}
@@ -146,7 +162,8 @@ func TestPlannedPartsCoverTheFileWithinTheLimits(t *testing.T) {
 		var position uint64
 		for _, plan := range plans {
 			length := plan.end - plan.start
-			require.True(t, plan.start == position && length <= bucket.MaxPartBytes && (length >= bucket.MinPartBytes || plan.end == size))
+			require.True(t, plan.start == position && length <= bucket.MaxPartBytes &&
+				(length >= bucket.MinPartBytes || plan.end == size))
 			if plan.object != nil {
 				source := extents.Clip(plan.start, plan.end)
 				require.True(t, len(source) == 1 && source[0].Length == length && source[0].SourceOffset == plan.sourceOffset)

@@ -36,10 +36,12 @@ var (
 		Name: "duplexfs_content_disk_cache_hits_total", Help: "Reads of object extents that the disk cache answered.",
 	})
 	diskCacheErrors = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "duplexfs_content_disk_cache_errors_total", Help: "I/O errors, checksum mismatches and read timeouts of the disk cache.",
+		Name: "duplexfs_content_disk_cache_errors_total",
+		Help: "I/O errors, checksum mismatches and read timeouts of the disk cache.",
 	})
 	diskCacheDroppedWrites = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "duplexfs_content_disk_cache_dropped_writes_total", Help: "Extents that the disk cache skipped because its write queue was full.",
+		Name: "duplexfs_content_disk_cache_dropped_writes_total",
+		Help: "Extents that the disk cache skipped because its write queue was full.",
 	})
 	diskCacheBytes = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "duplexfs_content_disk_cache_bytes", Help: "Size of the disk cache, as counted against --disk-cache-size.",
@@ -131,7 +133,8 @@ func (c *DiskCache) enqueueWrite(write diskWrite) {
 }
 
 func (c *DiskCache) writeRange(write diskWrite) {
-	if _, capacityBytes := c.index.getUsage(); uint64(computeDiskWeight(len(write.data))) > capacityBytes || c.index.hasKey(write.key) {
+	if _, capacityBytes := c.index.getUsage(); uint64(computeDiskWeight(len(write.data))) > capacityBytes ||
+		c.index.hasKey(write.key) {
 		return
 	}
 	written, err := c.store.writeSlot(write.data)

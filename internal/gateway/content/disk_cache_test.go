@@ -43,7 +43,9 @@ func startWriter(t *testing.T, cache *DiskCache) {
 }
 
 func makeRangeKey(index int) objectRange {
-	return objectRange{object: model.ObjectRef{Key: "doc", Version: model.VersionID(fmt.Sprint(index))}, length: minDiskEntryBytes}
+	return objectRange{
+		object: model.ObjectRef{Key: "doc", Version: model.VersionID(fmt.Sprint(index))}, length: minDiskEntryBytes,
+	}
 }
 
 func makeRangeData(index int) []byte {
@@ -146,7 +148,9 @@ func TestDiskCacheBoundsItsQueueAndWriteRate(t *testing.T) {
 	}
 	start := time.Now()
 	startWriter(t, cache)
-	require.Eventually(t, func() bool { return cache.index.hasKey(makeRangeKey(queueLength - 1)) }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return cache.index.hasKey(makeRangeKey(queueLength - 1))
+	}, time.Minute, 10*time.Millisecond)
 	require.GreaterOrEqual(t, time.Since(start), time.Second*(diskQueueBytes-chunkref.MaxSize)/diskWriteBytesPerSecond)
 	require.Equal(t, queueLength, countHits(t, cache, 2*queueLength))
 }

@@ -53,7 +53,9 @@ func planParts(extents model.Extents, size uint64) []partPlan {
 			continue
 		}
 		addRange(partPlan{start: position, end: copyStart}, uploadedPartBytes)
-		addRange(partPlan{copyStart, extent.End(), extent.Object, extent.SourceOffset + copyStart - extent.Offset}, copiedPartBytes)
+		addRange(partPlan{
+			copyStart, extent.End(), extent.Object, extent.SourceOffset + copyStart - extent.Offset,
+		}, copiedPartBytes)
 		position = extent.End()
 	}
 	addRange(partPlan{start: position, end: size}, uploadedPartBytes)
@@ -61,7 +63,9 @@ func planParts(extents model.Extents, size uint64) []partPlan {
 }
 
 // planSafeParts is planParts, but transfers every byte if the store would corrupt a part that it copies.
-func (s *Service) planSafeParts(ctx context.Context, snapshot *model.Snapshot, metadata *bucket.Metadata) ([]partPlan, error) {
+func (s *Service) planSafeParts(
+	ctx context.Context, snapshot *model.Snapshot, metadata *bucket.Metadata,
+) ([]partPlan, error) {
 	plans, isChecked := planParts(snapshot.Extents, snapshot.Stat.Size), map[model.ObjectRef]bool{}
 	for _, plan := range plans {
 		if plan.object == nil || isChecked[*plan.object] {
@@ -75,7 +79,9 @@ func (s *Service) planSafeParts(ctx context.Context, snapshot *model.Snapshot, m
 	return plans, nil
 }
 
-func (s *Service) uploadInParts(ctx context.Context, upload *Upload, metadata *bucket.Metadata) (model.ObjectRef, error) {
+func (s *Service) uploadInParts(
+	ctx context.Context, upload *Upload, metadata *bucket.Metadata,
+) (model.ObjectRef, error) {
 	defer s.startPinning(ctx, upload.Snapshot.Extents)()
 	plans, err := s.planSafeParts(ctx, upload.Snapshot, metadata)
 	if err != nil {
@@ -96,7 +102,9 @@ func (s *Service) uploadInParts(ctx context.Context, upload *Upload, metadata *b
 	return written, err
 }
 
-func (s *Service) completeUpload(ctx context.Context, upload *Upload, multipart *bucket.MultipartUpload, plans []partPlan) (model.ObjectRef, error) {
+func (s *Service) completeUpload(
+	ctx context.Context, upload *Upload, multipart *bucket.MultipartUpload, plans []partPlan,
+) (model.ObjectRef, error) {
 	parts, err := s.sendParts(ctx, upload, multipart, plans)
 	if err != nil {
 		return model.ObjectRef{}, err
@@ -109,7 +117,9 @@ func (s *Service) completeUpload(ctx context.Context, upload *Upload, multipart 
 }
 
 // sendParts fails with status.Stale as soon as the upload is obsolete.
-func (s *Service) sendParts(ctx context.Context, upload *Upload, multipart *bucket.MultipartUpload, plans []partPlan) ([]bucket.Part, error) {
+func (s *Service) sendParts(
+	ctx context.Context, upload *Upload, multipart *bucket.MultipartUpload, plans []partPlan,
+) ([]bucket.Part, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer startRepeating(ctx, obsolescenceCheckInterval, func(ctx context.Context) {
@@ -145,7 +155,9 @@ func (p partPlan) countBufferedBytes() uint64 {
 	return p.end - p.start
 }
 
-func (s *Service) sendPart(ctx context.Context, multipart *bucket.MultipartUpload, number int, plan partPlan, extents model.Extents) (bucket.Part, error) {
+func (s *Service) sendPart(
+	ctx context.Context, multipart *bucket.MultipartUpload, number int, plan partPlan, extents model.Extents,
+) (bucket.Part, error) {
 	if plan.object != nil {
 		return multipart.CopyPart(ctx, number, plan.object, plan.sourceOffset, plan.end-plan.start)
 	}

@@ -13,7 +13,9 @@ import (
 
 // selectOrigin returns the version whose metadata upload inherits: upload.Replaced, own, or nil.
 // It has the encryption of either, and the lock of own.
-func (s *Service) selectOrigin(ctx context.Context, upload *Upload, own *model.ObjectRef, needsTags bool) (origin *bucket.Object, isReplaced bool, err error) {
+func (s *Service) selectOrigin(
+	ctx context.Context, upload *Upload, own *model.ObjectRef, needsTags bool,
+) (origin *bucket.Object, isReplaced bool, err error) {
 	var replaced *bucket.Object
 	if !upload.KeepAttributes {
 		if replaced, err = s.readReplacedMetadata(ctx, upload); err != nil {
@@ -40,13 +42,15 @@ func (s *Service) mergeOrigins(replaced, own *bucket.Object) *bucket.Object {
 	if replaced == nil || own == nil {
 		return cmp.Or(replaced, own)
 	}
-	if s.bucket.ShareEncryption(&own.Metadata, &replaced.Metadata); hasClientMetadata(replaced) || !hasClientMetadata(own) {
+	if s.bucket.ShareEncryption(&own.Metadata, &replaced.Metadata); hasClientMetadata(replaced) ||
+		!hasClientMetadata(own) {
 		return replaced
 	}
 	return own
 }
 
-// applyFallbacks merges replaced, which may be nil, with each of the Fallbacks and EncryptionSources of upload that the gateway may read.
+// applyFallbacks merges replaced, which may be nil, with each of the Fallbacks and EncryptionSources of upload that the
+// gateway may read.
 func (s *Service) applyFallbacks(ctx context.Context, replaced *bucket.Object, upload *Upload) (*bucket.Object, error) {
 	for index, version := range slices.Concat(upload.Fallbacks, upload.EncryptionSources) {
 		isComplete := index < len(upload.Fallbacks)

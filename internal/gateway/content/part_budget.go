@@ -40,7 +40,8 @@ func (s *partShare) close() { s.budget.shareCount.Add(-1) }
 // one entry in the queue of the budget, so uploads take turns.
 func (s *partShare) acquire(ctx context.Context, byteCount uint64) (release func(), err error) {
 	weight := int64(min(byteCount, maxPartWeight))
-	for s.partCount == partConcurrency || weight > 0 && s.weight > 0 && s.weight+weight > partBudgetBytes/s.budget.shareCount.Load() {
+	for s.partCount == partConcurrency ||
+		weight > 0 && s.weight > 0 && s.weight+weight > partBudgetBytes/s.budget.shareCount.Load() {
 		s.weight -= <-s.releasedWeights
 		s.partCount--
 	}

@@ -44,7 +44,8 @@ func groupPieces(pieces model.Extents) (groups [][]int) {
 func (s *Service) readGroup(ctx context.Context, pieces model.Extents, indexes []int, segments [][]byte) error {
 	covering, end := pieces[indexes[0]], uint64(0)
 	for _, index := range indexes {
-		covering.SourceOffset, end = min(covering.SourceOffset, pieces[index].SourceOffset), max(end, pieces[index].SourceOffset+pieces[index].Length)
+		covering.SourceOffset, end = min(covering.SourceOffset, pieces[index].SourceOffset), max(end,
+			pieces[index].SourceOffset+pieces[index].Length)
 	}
 	covering.Length = end - covering.SourceOffset
 	data, err := s.ReadExtent(ctx, &covering)

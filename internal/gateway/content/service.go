@@ -119,7 +119,8 @@ func NewService(client *bucket.Client, chunks ChunkStore, cacheBytes int64, disk
 func (s *Service) ReadExtent(ctx context.Context, extent *model.Extent) ([]byte, error) {
 	switch {
 	case extent.Length == 0 || extent.Length > chunkref.MaxSize:
-		return nil, status.Errorf(status.InvalidArgument, "extent has length %d, expected 1 to %d", extent.Length, chunkref.MaxSize)
+		return nil, status.Errorf(status.InvalidArgument, "extent has length %d, expected 1 to %d", extent.Length,
+			chunkref.MaxSize)
 	case extent.Chunk != nil:
 		return s.chunks.Read(ctx, *extent.Chunk, extent.SourceOffset, extent.Length)
 	case extent.Object == nil:
@@ -129,7 +130,9 @@ func (s *Service) ReadExtent(ctx context.Context, extent *model.Extent) ([]byte,
 			extent.Length, extent.SourceOffset, extent.Object.Size)
 	}
 	objectReads.Inc()
-	cached, err := s.cache.Get(ctx, objectRange{*extent.Object, extent.SourceOffset, extent.Length}, otter.LoaderFunc[objectRange, *cachedRange](s.loadRange))
+	cached, err := s.cache.Get(ctx, objectRange{
+		*extent.Object, extent.SourceOffset, extent.Length,
+	}, otter.LoaderFunc[objectRange, *cachedRange](s.loadRange))
 	if err != nil {
 		return nil, err
 	}

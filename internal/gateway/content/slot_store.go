@@ -83,7 +83,8 @@ func (s *slotStore) closeFiles() {
 }
 
 func (f *slotFile) punchHole(offset int64) error {
-	return os.NewSyscallError("fallocate", unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, f.slotBytes))
+	return os.NewSyscallError("fallocate",
+		unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, f.slotBytes))
 }
 
 // readData may run concurrently with any method of the slotStore.

@@ -80,7 +80,9 @@ func (s *Service) Upload(ctx context.Context, upload *Upload) (written model.Obj
 	return written, err
 }
 
-func (s *Service) writeVersion(ctx context.Context, upload *Upload, metadata *bucket.Metadata, isCopy bool) (model.ObjectRef, error) {
+func (s *Service) writeVersion(
+	ctx context.Context, upload *Upload, metadata *bucket.Metadata, isCopy bool,
+) (model.ObjectRef, error) {
 	switch capabilities, _ := s.bucket.GetCapabilities(); {
 	case isCopy:
 		condition, err := upload.renewCondition(ctx)
@@ -92,7 +94,8 @@ func (s *Service) writeVersion(ctx context.Context, upload *Upload, metadata *bu
 		return s.putObject(ctx, upload, metadata)
 	case !capabilities.ConditionalComplete:
 		return model.ObjectRef{}, status.Errorf(status.Unsupported,
-			"export %q: a file of more than %d bytes needs a conditional CompleteMultipartUpload, which the store lacks", upload.Key, maxPutBytes)
+			"export %q: a file of more than %d bytes needs a conditional CompleteMultipartUpload, which the store lacks",
+			upload.Key, maxPutBytes)
 	default:
 		return s.uploadInParts(ctx, upload, metadata)
 	}
@@ -141,7 +144,9 @@ func (u *Upload) renewCondition(ctx context.Context) (bucket.Condition, error) {
 
 // buildMetadata reads the inherited metadata at export time, because tags and the storage class
 // change without a new version. source is the result of findUnchangedObject.
-func (s *Service) buildMetadata(ctx context.Context, upload *Upload, source *model.ObjectRef, needsTags bool) (*bucket.Metadata, error) {
+func (s *Service) buildMetadata(
+	ctx context.Context, upload *Upload, source *model.ObjectRef, needsTags bool,
+) (*bucket.Metadata, error) {
 	metadata := &bucket.Metadata{}
 	origin, isReplaced, err := s.selectOrigin(ctx, upload, cmp.Or(upload.Origin, source), needsTags)
 	if err != nil {
@@ -156,7 +161,8 @@ func (s *Service) buildMetadata(ctx context.Context, upload *Upload, source *mod
 		if err != nil {
 			return nil, err
 		}
-		if hasSameBytes := upload.getSize() == origin.Size && (origin.Size == 0 || source != nil && source.ETag == origin.ETag); !hasSameBytes {
+		if hasSameBytes := upload.getSize() == origin.Size &&
+			(origin.Size == 0 || source != nil && source.ETag == origin.ETag); !hasSameBytes {
 			if err := s.renewContentDescriptions(ctx, upload, metadata); err != nil {
 				return nil, err
 			}

@@ -35,7 +35,8 @@ const (
 )
 
 var throttleSeconds = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "duplexfs_host_throttle_seconds_total", Help: "Time for which mutations of busy hosts were delayed in favour of other hosts.",
+	Name: "duplexfs_host_throttle_seconds_total",
+	Help: "Time for which mutations of busy hosts were delayed in favour of other hosts.",
 })
 
 // Throttle keeps hosts that send many mutations in parallel from delaying the others. It lowers

@@ -51,7 +51,8 @@ func (s *Server) recordLoad(identity pki.Identity, request any) {
 
 // auditChange runs before a mutation is acknowledged, so the audit log has it at least once.
 func (s *Server) auditChange(command command, result *namespace.Result) {
-	if s.AuditLog == nil || result.Reply.Outcome == protocol.OutcomeLate || result.Reply.Outcome == protocol.OutcomeUnlinked || result.Reply.Outcome == protocol.OutcomeExisted {
+	if s.AuditLog == nil || result.Reply.Outcome == protocol.OutcomeLate ||
+		result.Reply.Outcome == protocol.OutcomeUnlinked || result.Reply.Outcome == protocol.OutcomeExisted {
 		return
 	}
 	origin, _, _ := command.GetHeader()
@@ -68,20 +69,23 @@ func (s *Server) auditChange(command command, result *namespace.Result) {
 			detail.Value = slog.Uint64Value(command.Request.Size)
 		}
 	case *namespace.RenameCommand:
-		action, user, detail, path = "rename", command.Request.User, slog.String("new_path", path), result.SourcePrefix+command.Request.Source.Name
+		action, user, detail, path = "rename", command.Request.User, slog.String("new_path",
+			path), result.SourcePrefix+command.Request.Source.Name
 	case *namespace.RemoveCommand:
 		action, user = "delete", command.Request.User
 	case *namespace.CreateCommand:
 		action, user = "create", command.Request.User
 	case *namespace.LinkCommand:
-		action, user, detail, path = "link", command.Request.User, slog.String("new_path", path), result.Prefix+command.Request.File.Location.Name
+		action, user, detail, path = "link", command.Request.User, slog.String("new_path",
+			path), result.Prefix+command.Request.File.Location.Name
 	case *namespace.SetAttributesCommand:
 		action, user = "set attributes", command.Request.User
 	default:
 		return
 	}
 	recordChange := func(action string, detail slog.Attr) {
-		s.AuditLog.RecordChange(action, slog.String("host", origin.Host), slog.String("uid", user.String()), slog.String("path", path), detail,
+		s.AuditLog.RecordChange(action, slog.String("host", origin.Host), slog.String("uid", user.String()),
+			slog.String("path", path), detail,
 			slog.Uint64("shard", uint64(result.Reply.Location.Directory.Home())))
 	}
 	recordChange(action, detail)

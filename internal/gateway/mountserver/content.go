@@ -17,7 +17,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-func (s *Server) readExtent(ctx context.Context, conn *rpc.Conn, request *protocol.ReadExtentRequest) (*protocol.Bytes, error) {
+func (s *Server) readExtent(
+	ctx context.Context, conn *rpc.Conn, request *protocol.ReadExtentRequest,
+) (*protocol.Bytes, error) {
 	if s.Node.IsWithdrawn() {
 		return nil, status.Errorf(status.Unavailable, "gateway %d is impaired", s.Node.ID())
 	}
@@ -38,7 +40,9 @@ func (s *Server) readExtent(ctx context.Context, conn *rpc.Conn, request *protoc
 
 // authorizeObject permits an object inside the host's prefix, or one that a file refers or referred to
 // because it was moved there. object may be nil.
-func (s *Server) authorizeObject(ctx context.Context, identity pki.Identity, file model.FileRef, object *model.ObjectRef) error {
+func (s *Server) authorizeObject(
+	ctx context.Context, identity pki.Identity, file model.FileRef, object *model.ObjectRef,
+) error {
 	if object != nil && identity.RootSquash && isGuessable(object) {
 		return new(makeOrigin(identity)).NewSquashError()
 	}
@@ -53,7 +57,8 @@ func (s *Server) authorizeObject(ctx context.Context, identity pki.Identity, fil
 	switch status.GetCode(err) {
 	case status.OK:
 		hasObject := func(extent model.Extent) bool { return extent.Object != nil && *extent.Object == *object }
-		if result.MovedObject == namespace.HashObject(object) || slices.ContainsFunc(result.Reply.Snapshot.Extents, hasObject) {
+		if result.MovedObject == namespace.HashObject(object) ||
+			slices.ContainsFunc(result.Reply.Snapshot.Extents, hasObject) {
 			return nil
 		}
 	case status.NotFound, status.PermissionDenied: // The file can have left the prefix.
@@ -72,20 +77,29 @@ func (s *Server) retainObject(ctx context.Context, identity pki.Identity, reques
 	if err := checkWritable(identity); err != nil {
 		return err
 	}
-	_, err := namespace.RetainObject.Call(ctx, s.Node, request.GetShard(), &namespace.RetiredObjectQuery{Hash: namespace.HashObject(object), Prefix: identity.Prefix})
+	_, err := namespace.RetainObject.Call(ctx, s.Node, request.GetShard(), &namespace.RetiredObjectQuery{
+		Hash: namespace.HashObject(object), Prefix: identity.Prefix,
+	})
 	return err
 }
 
-func (s *Server) authorizeRetiredObject(ctx context.Context, identity pki.Identity, first statemachine.ShardID, object *model.ObjectRef) error {
-	err := s.findRetiredObject(ctx, first, &namespace.RetiredObjectQuery{Hash: namespace.HashObject(object), Prefix: identity.Prefix})
+func (s *Server) authorizeRetiredObject(
+	ctx context.Context, identity pki.Identity, first statemachine.ShardID, object *model.ObjectRef,
+) error {
+	err := s.findRetiredObject(ctx, first, &namespace.RetiredObjectQuery{
+		Hash: namespace.HashObject(object), Prefix: identity.Prefix,
+	})
 	if status.Is(err, status.NotFound) {
-		return status.Errorf(status.PermissionDenied, "key %q is outside prefix %q of host %q", object.Key, identity.Prefix, identity.Name)
+		return status.Errorf(status.PermissionDenied, "key %q is outside prefix %q of host %q", object.Key, identity.Prefix,
+			identity.Name)
 	}
 	return err
 }
 
 // findRetiredObject asks every shard, starting at first, because the file can have had other directories.
-func (s *Server) findRetiredObject(ctx context.Context, first statemachine.ShardID, query *namespace.RetiredObjectQuery) (err error) {
+func (s *Server) findRetiredObject(
+	ctx context.Context, first statemachine.ShardID, query *namespace.RetiredObjectQuery,
+) (err error) {
 	shardCount := s.Node.ShardCount()
 	for offset := range shardCount {
 		shard := statemachine.ShardID((int(first)-1+offset)%shardCount + 1)
@@ -96,8 +110,11 @@ func (s *Server) findRetiredObject(ctx context.Context, first statemachine.Shard
 	return err
 }
 
-func (s *Server) writeChunk(ctx context.Context, conn *rpc.Conn, request *protocol.WriteChunkRequest) (*chunkref.Ref, error) {
-	if err := cmp.Or(checkWritable(conn.Identity()), s.checkShard(request.GetShard()), checkTransferSize(uint64(len(request.Data)))); err != nil {
+func (s *Server) writeChunk(
+	ctx context.Context, conn *rpc.Conn, request *protocol.WriteChunkRequest,
+) (*chunkref.Ref, error) {
+	if err := cmp.Or(checkWritable(conn.Identity()), s.checkShard(request.GetShard()),
+		checkTransferSize(uint64(len(request.Data)))); err != nil {
 		return nil, err
 	}
 	s.recordLoad(conn.Identity(), request)

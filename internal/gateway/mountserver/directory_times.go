@@ -7,7 +7,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
-// applyEntryChanges gives the directory in reply the times that its entry will have once each Touch in transit has arrived.
+// applyEntryChanges gives the directory in reply the times that its entry will have once each Touch in transit has
+// arrived.
 func (c *call) applyEntryChanges(ctx context.Context, reply *protocol.FileReply) error {
 	stat := &reply.Snapshot.Stat
 	directory, err := c.getDirectory(ctx, namespace.Origin{}, stat.Inode)

@@ -42,7 +42,8 @@ func (c *call) createEntry(ctx context.Context, request *protocol.CreateRequest)
 		c.restrictAttributes(&command.Request.Attributes)
 	}
 	return c.runMutation(ctx, &mutation{
-		operation: namespace.Create.ID, command: command, admission: admitWithBucket, names: []model.Location{request.Location},
+		operation: namespace.Create.ID, command: command, admission: admitWithBucket,
+		names: []model.Location{request.Location},
 	})
 }
 
@@ -107,7 +108,8 @@ func (c *call) removeName(ctx context.Context, request *protocol.RemoveRequest) 
 		return nil, err
 	}
 	return c.runMutation(ctx, &mutation{
-		operation: namespace.Remove.ID, command: &namespace.RemoveCommand{Request: *request}, names: []model.Location{request.Location},
+		operation: namespace.Remove.ID, command: &namespace.RemoveCommand{Request: *request},
+		names:     []model.Location{request.Location},
 		mayRetain: request.LastRead.MayBeForgotten,
 		prepare: func(ctx context.Context, directory model.InodeID) error {
 			if err := c.Syncer.ListUntilEntry(ctx, directory); err != nil {

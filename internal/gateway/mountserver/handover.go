@@ -35,8 +35,11 @@ type earlyGrant struct{ reply *protocol.FileReply }
 
 func (earlyGrant) Error() string { return "the lock was granted before the unlock had committed" }
 
-func (t *waiterTable) addWaiter(conn *rpc.Conn, request *protocol.LockRequest, endWait context.CancelCauseFunc) (removeWaiter func()) {
-	key, added := waiterKey{conn.Identity().Name, request.ID.Epoch, request.WaiterID}, &waitingCall{endWait: endWait, conn: conn}
+func (t *waiterTable) addWaiter(
+	conn *rpc.Conn, request *protocol.LockRequest, endWait context.CancelCauseFunc,
+) (removeWaiter func()) {
+	key := waiterKey{conn.Identity().Name, request.ID.Epoch, request.WaiterID}
+	added := &waitingCall{endWait: endWait, conn: conn}
 	// No host may direct another's datagrams to a third machine. Behind a NAT the address is useless too.
 	if address, err := netip.ParseAddrPort(request.HandoverAddress); err == nil {
 		if _, remote := conn.GetAddresses(); address.Addr() == remote {
@@ -62,7 +65,8 @@ func (c *call) grantEarly(ctx context.Context, unlock *protocol.LockRequest) (is
 	}
 	leader := c.term.leader
 	handover, err := namespace.PlanHandover.Call(ctx, leader, leader.Shard, c.newLockCommand(unlock))
-	if err != nil || !unlock.ID.IsValidAt(model.ShardTime{Shard: leader.Shard, Term: leader.Term, Uptime: int64(clock.Now())}) {
+	if err != nil ||
+		!unlock.ID.IsValidAt(model.ShardTime{Shard: leader.Shard, Term: leader.Term, Uptime: int64(clock.Now())}) {
 		return false
 	}
 	waiter := c.term.waiters.findWaiter(handover)

@@ -27,7 +27,9 @@ func TestInliningDoesNotWaitForTheDiskCache(t *testing.T) {
 		reader := blockedDiskReader{make(chan struct{})}
 		defer close(reader.unblocked)
 		server := &Server{Config: Config{Content: reader}}
-		snapshot := &model.Snapshot{Stat: model.Stat{Size: 10}, Extents: model.Extents{{Length: 10, Object: &model.ObjectRef{Size: 10}}}}
+		snapshot := &model.Snapshot{
+			Stat: model.Stat{Size: 10}, Extents: model.Extents{{Length: 10, Object: &model.ObjectRef{Size: 10}}},
+		}
 		start := time.Now()
 		server.inlineContent(t.Context(), snapshot)
 		require.Zero(t, time.Since(start))

@@ -35,7 +35,8 @@ type leaseKeeper struct {
 func newLeaseKeeper(ctx context.Context, leader *shard.Leader, shardCount int, serviceTime *serviceClock) *leaseKeeper {
 	expire := func(lease namespace.LeaseRecord) {
 		for ctx.Err() == nil {
-			if _, err := namespace.ExpireLease.Call(ctx, leader, leader.Shard, &protocol.LeaseRequest{Epoch: lease.Epoch}); err == nil {
+			if _, err := namespace.ExpireLease.Call(ctx, leader, leader.Shard,
+				&protocol.LeaseRequest{Epoch: lease.Epoch}); err == nil {
 				expiredCount.Inc()
 				slog.Warn("host lease expired", "audit", true, "host", lease.Host, "epoch", lease.Epoch)
 				return

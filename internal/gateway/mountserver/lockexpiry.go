@@ -92,7 +92,8 @@ func expireLocks(ctx context.Context, leader *shard.Leader, activity *namespace.
 
 func (c *call) traceFiles(ctx context.Context, request *protocol.TraceRequest) (*protocol.TraceReply, error) {
 	if count := len(request.Files); count > protocol.MaxTraceLength {
-		return nil, status.Errorf(status.InvalidArgument, "the request names %d files; the limit is %d", count, protocol.MaxTraceLength)
+		return nil, status.Errorf(status.InvalidArgument, "the request names %d files; the limit is %d", count,
+			protocol.MaxTraceLength)
 	}
 	if request.Epoch != 0 && !c.term.locks.extendLocks(request.Epoch, c.identity.Name) {
 		return nil, status.Errorf(status.Unavailable, "the locks of lease epoch %d are expiring", request.Epoch)

@@ -26,7 +26,8 @@ func (c *call) setLock(ctx context.Context, request *protocol.LockRequest) (*pro
 		return nil, err
 	}
 	if c.identity.RootSquash && request.Lock.Mode != model.LockNone && !request.Cancel {
-		if _, err := c.getFile(ctx, &protocol.GetFileRequest{File: request.File, Content: true}); status.Is(err, status.PermissionDenied) {
+		if _, err := c.getFile(ctx, &protocol.GetFileRequest{File: request.File, Content: true}); status.Is(err,
+			status.PermissionDenied) {
 			return nil, err
 		}
 	}
@@ -48,11 +49,15 @@ func (c *call) setLock(ctx context.Context, request *protocol.LockRequest) (*pro
 }
 
 // addContent replaces the reply of a grant with the current snapshot of its inode, unless the host has that.
-func (c *call) addContent(ctx context.Context, request *protocol.LockRequest, reply *protocol.FileReply) (*protocol.FileReply, error) {
+func (c *call) addContent(
+	ctx context.Context, request *protocol.LockRequest, reply *protocol.FileReply,
+) (*protocol.FileReply, error) {
 	if reply.Outcome != protocol.OutcomeApplied || reply.Snapshot.Stat.Revision == request.KnownRevision {
 		return reply, nil
 	}
-	query := &namespace.FileQuery{File: model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}, Origin: makeOrigin(c.identity)}
+	query := &namespace.FileQuery{
+		File: model.FileRef{Location: reply.Location, Inode: reply.Snapshot.Stat.Inode}, Origin: makeOrigin(c.identity),
+	}
 	result, err := namespace.FindFile(ctx, c.term.leader, query)
 	switch {
 	case status.Is(err, status.NotFound):
@@ -124,8 +129,11 @@ func (c *call) testLock(ctx context.Context, request *protocol.LockRequest) (*mo
 	return result.Lock, nil
 }
 
-func (c *call) queryLocks(ctx context.Context, query statemachine.Query[namespace.LockCommand, namespace.Result], command *namespace.LockCommand) (*namespace.Result, error) {
-	return namespace.FollowRenames(ctx, &command.Origin, &command.Request.File.Location, func(shard statemachine.ShardID) (*namespace.Result, error) {
-		return query.Call(ctx, c.term.leader, shard, command)
-	})
+func (c *call) queryLocks(
+	ctx context.Context, query statemachine.Query[namespace.LockCommand, namespace.Result], command *namespace.LockCommand,
+) (*namespace.Result, error) {
+	return namespace.FollowRenames(ctx, &command.Origin, &command.Request.File.Location,
+		func(shard statemachine.ShardID) (*namespace.Result, error) {
+			return query.Call(ctx, c.term.leader, shard, command)
+		})
 }

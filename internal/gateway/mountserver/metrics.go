@@ -15,7 +15,8 @@ import (
 
 var (
 	callSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "duplexfs_mount_call_seconds", Help: "Duration of calls from mounts.", Buckets: prometheus.ExponentialBuckets(0.00005, 2, 20),
+		Name: "duplexfs_mount_call_seconds", Help: "Duration of calls from mounts.",
+		Buckets: prometheus.ExponentialBuckets(0.00005, 2, 20),
 	}, []string{"method"})
 	callErrors = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "duplexfs_mount_call_errors_total", Help: "Calls from mounts that failed because of a fault.",

@@ -60,7 +60,8 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 		return nil, err
 	}
 	// Other hosts can be waiting for the save of a lock holder.
-	if save, isSave := m.command.(*namespace.SaveCommand); m.admission != admitAlways && (!isSave || !save.Request.Locked) {
+	if save, isSave := m.command.(*namespace.SaveCommand); m.admission != admitAlways &&
+		(!isSave || !save.Request.Locked) {
 		defer c.throttle.EndMutation(c.identity.Name)
 		if err := c.throttle.BeginMutation(ctx, c.identity.Name); err != nil {
 			return nil, err
@@ -94,7 +95,8 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 			var order *namespace.WriteOrder
 			order, err = ClockReader{c.Node}.OrderWrites(ctx, result.Unordered)
 			origin.AddOrder(order)
-		case result.Reply.Outcome == protocol.OutcomeLate && id.IsValidAt(result.Reply.Clock): // the result of an earlier call
+		case result.Reply.Outcome == protocol.OutcomeLate && id.IsValidAt(result.Reply.Clock):
+			// the result of an earlier call
 			origin.Attempt = result.NextAttempt
 		case result.Code == status.OK:
 			c.auditChange(m.command, result)

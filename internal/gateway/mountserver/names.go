@@ -26,7 +26,8 @@ func (c *call) awaitName(ctx context.Context, request *protocol.AwaitNameRequest
 
 func (c *call) restorePrefix(ctx context.Context, request *protocol.RestorePrefixRequest) (*wire.Empty, error) {
 	prefix := request.Prefix
-	if !strings.HasSuffix(prefix, "/") || len(prefix) > c.Root.KeyLimit || !utf8.ValidString(prefix) || strings.HasPrefix(prefix, keymap.ReservedPrefix) {
+	if !strings.HasSuffix(prefix, "/") || len(prefix) > c.Root.KeyLimit || !utf8.ValidString(prefix) ||
+		strings.HasPrefix(prefix, keymap.ReservedPrefix) {
 		return nil, status.Errorf(status.InvalidArgument, "%.100q is not the prefix of a directory", prefix)
 	}
 	origin := makeOrigin(c.identity)
@@ -50,13 +51,16 @@ func (c *call) restorePrefix(ctx context.Context, request *protocol.RestorePrefi
 }
 
 func (c *call) linkFile(ctx context.Context, request *protocol.LinkRequest) (*protocol.FileReply, error) {
-	if err := cmp.Or(c.checkLocation(request.File.Location), c.checkLocation(request.Location), c.Syncer.CheckNameLength(request.Location.Name, model.KindFile)); err != nil {
+	if err := cmp.Or(c.checkLocation(request.File.Location), c.checkLocation(request.Location),
+		c.Syncer.CheckNameLength(request.Location.Name, model.KindFile)); err != nil {
 		return nil, err
 	}
-	if err := c.refreshPrefix(ctx, request.Location.Directory); err != nil { // The link inherits the pending check of a move.
+	// The link inherits the pending check of a move.
+	if err := c.refreshPrefix(ctx, request.Location.Directory); err != nil {
 		return nil, err
 	}
 	return c.runMutation(ctx, &mutation{
-		operation: namespace.Link.ID, command: &namespace.LinkCommand{Request: *request}, names: []model.Location{request.Location},
+		operation: namespace.Link.ID, command: &namespace.LinkCommand{Request: *request},
+		names: []model.Location{request.Location},
 	})
 }

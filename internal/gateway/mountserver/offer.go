@@ -60,7 +60,9 @@ func (c *call) endHandover(tag protocol.HandoverTag) {
 	}
 }
 
-func (s *Server) watchSave(ctx context.Context, conn *rpc.Conn, request *protocol.WatchRequest) (*protocol.StoredSave, error) {
+func (s *Server) watchSave(
+	ctx context.Context, conn *rpc.Conn, request *protocol.WatchRequest,
+) (*protocol.StoredSave, error) {
 	if err := checkWritable(conn.Identity()); err != nil {
 		return nil, err
 	}
@@ -84,7 +86,8 @@ func (s *Server) watchSave(ctx context.Context, conn *rpc.Conn, request *protoco
 // previewSave completes the leader's reply. It also offers the next waiter the revision of the save, which
 // stays the newest for as long as the holder can send its secret. The holder sends none unless the save commits.
 func (s *Server) previewSave(
-	ctx context.Context, term *term, planned *plannedHandover, tag protocol.HandoverTag, stored *replication.StoredEntry, reply *protocol.StoredSave,
+	ctx context.Context, term *term, planned *plannedHandover, tag protocol.HandoverTag, stored *replication.StoredEntry,
+	reply *protocol.StoredSave,
 ) {
 	planned.mutex.Lock()
 	defer planned.mutex.Unlock()
@@ -93,22 +96,27 @@ func (s *Server) previewSave(
 	}
 	var saved *protocol.FileReply
 	var handover *namespace.Handover
-	lease, mayReveal := term.leader.PreviewCommand(ctx, stored, planned.expiry, func(view *statemachine.View, response wire.Message) {
-		result, _ := response.(*namespace.Result)
-		if result != nil && result.Step == namespace.StepDone && result.GetError() == nil && result.Reply.Outcome == protocol.OutcomeApplied {
-			saved, handover = &result.Reply, namespace.FindHandover(view, planned.holder)
-		}
-	})
+	lease, mayReveal := term.leader.PreviewCommand(ctx, stored, planned.expiry,
+		func(view *statemachine.View, response wire.Message) {
+			result, _ := response.(*namespace.Result)
+			if result != nil && result.Step == namespace.StepDone && result.GetError() == nil &&
+				result.Reply.Outcome == protocol.OutcomeApplied {
+				saved, handover = &result.Reply, namespace.FindHandover(view, planned.holder)
+			}
+		})
 	if mayReveal && s.AuditLog == nil { // The audit log must have a save before it is acknowledged.
 		reply.Result = saved
 	}
 	if planned.lease = lease; lease.ID == 0 {
 		return
 	}
-	if waiter := term.waiters.findWaiter(handover); waiter != nil && waiter.address != "" && !waiter.conn.Identity().RootSquash &&
+	if waiter := term.waiters.findWaiter(handover); waiter != nil && waiter.address != "" &&
+		!waiter.conn.Identity().RootSquash &&
 		strings.HasPrefix(planned.holderPrefix, waiter.conn.Identity().Prefix) {
 		reply.SuccessorID, reply.SuccessorAddress = handover.WaiterID, waiter.address
-		go s.offerLock(term.leader.Context(), waiter.conn, &protocol.LockOffer{WaiterID: handover.WaiterID, Tag: tag, Grant: handover.Grant})
+		go s.offerLock(term.leader.Context(), waiter.conn, &protocol.LockOffer{
+			WaiterID: handover.WaiterID, Tag: tag, Grant: handover.Grant,
+		})
 	}
 }
 

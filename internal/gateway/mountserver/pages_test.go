@@ -81,19 +81,22 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, syncer: &fakeSyncer{}}
-	f.cluster = shardtest.Start(t, shardtest.Options{NodeCount: 1, Register: state.Register, Setup: func(node *shard.Node) func(context.Context) {
-		mountserver.Register(mountserver.Config{
-			Node: node, Syncer: f.syncer, Resolver: resolver.New(node), Load: &load.Meter{},
-			Root: namespace.RootSettings{KeyLimit: 1024}, LeaseDuration: time.Hour, PinInterval: time.Hour,
-		})
-		return nil
-	}})
+	f.cluster = shardtest.Start(t, shardtest.Options{NodeCount: 1, Register: state.Register,
+		Setup: func(node *shard.Node) func(context.Context) {
+			mountserver.Register(mountserver.Config{
+				Node: node, Syncer: f.syncer, Resolver: resolver.New(node), Load: &load.Meter{},
+				Root: namespace.RootSettings{KeyLimit: 1024}, LeaseDuration: time.Hour, PinInterval: time.Hour,
+			})
+			return nil
+		}})
 	f.router = f.cluster.NewRouter(pki.Identity{Role: pki.RoleHost, Name: "host"}, nil)
 	f.epoch = mustCall(f, mountrpc.AcquireLease, &protocol.AcquireLeaseRequest{Shard: 1}).Epoch
 	return f
 }
 
-func tryCall[Request, Response any](f *fixture, method rpc.Method[Request, Response], request *Request) (*Response, error) {
+func tryCall[Request, Response any](
+	f *fixture, method rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
 	return membership.CallShard(f.t.Context(), f.router, 1, method, request)
 }
 
@@ -109,19 +112,25 @@ func (f *fixture) newID() model.RequestID {
 }
 
 func (f *fixture) createEntry(location model.Location, kind model.Kind) model.InodeID {
-	return mustCall(f, mountrpc.Create, &protocol.CreateRequest{ID: f.newID(), Location: location, Kind: kind, Exclusive: true}).Snapshot.Stat.Inode
+	return mustCall(f, mountrpc.Create, &protocol.CreateRequest{
+		ID: f.newID(), Location: location, Kind: kind, Exclusive: true,
+	}).Snapshot.Stat.Inode
 }
 
 // createFile returns the location of a FIFO, which needs no save, in a new directory.
 func (f *fixture) createFile() model.Location {
-	directory := f.createEntry(model.Location{Directory: model.RootDirectory, Name: fmt.Sprint(f.sequence)}, model.KindDirectory)
+	directory := f.createEntry(model.Location{
+		Directory: model.RootDirectory, Name: fmt.Sprint(f.sequence),
+	}, model.KindDirectory)
 	location := model.Location{Directory: directory, Name: "file"}
 	f.createEntry(location, model.KindFIFO)
 	return location
 }
 
 func (f *fixture) leasePage(directory model.InodeID) *protocol.Page {
-	return mustCall(f, mountrpc.LeasePage, &protocol.PageRequest{Shard: directory.Home(), Directory: directory, Limit: 10, Duration: statemachine.MaxReadLease})
+	return mustCall(f, mountrpc.LeasePage, &protocol.PageRequest{
+		Shard: directory.Home(), Directory: directory, Limit: 10, Duration: statemachine.MaxReadLease,
+	})
 }
 
 func TestNobodyLearnsOfARenameBeforeThePageExpires(t *testing.T) {
@@ -136,7 +145,9 @@ func TestNobodyLearnsOfARenameBeforeThePageExpires(t *testing.T) {
 			assert.NoError(t, err)
 			assert.Positive(t, time.Since(expiry), "the rename returned during the lease")
 		})
-		for mustCall(f, mountrpc.Lookup, &protocol.LookupRequest{Location: []model.Location{source, target}[round/2%2]}).Found == (round/2%2 == 0) {
+		for mustCall(f, mountrpc.Lookup, &protocol.LookupRequest{
+			Location: []model.Location{source, target}[round/2%2],
+		}).Found == (round/2%2 == 0) {
 			time.Sleep(time.Millisecond)
 		}
 		assert.Positive(t, time.Since(expiry), "a lookup revealed the rename during the lease")
@@ -161,8 +172,12 @@ func TestStaleFeedRefusesPagesAndRenewals(t *testing.T) {
 func TestReportOfUsedNamesSchedulesChecksOnlyInsideThePrefix(t *testing.T) {
 	f := newFixture(t)
 	directory := f.createFile().Directory
-	report := &protocol.UsedNames{Locations: []model.Location{{Directory: directory}, {Directory: directory, Name: "absent"}}}
-	restricted := &fixture{t: t, router: f.cluster.NewRouter(pki.Identity{Role: pki.RoleHost, Name: "other", Prefix: "other/"}, nil)}
+	report := &protocol.UsedNames{
+		Locations: []model.Location{{Directory: directory}, {Directory: directory, Name: "absent"}},
+	}
+	restricted := &fixture{
+		t: t, router: f.cluster.NewRouter(pki.Identity{Role: pki.RoleHost, Name: "other", Prefix: "other/"}, nil),
+	}
 	require.Empty(t, restricted.leasePage(directory).Entries)
 	for _, reporter := range []*fixture{restricted, f} {
 		mustCall(reporter, mountrpc.ReportUsedNames, report)
@@ -184,7 +199,10 @@ func TestPageOfWholeDirectorySchedulesItsCheck(t *testing.T) {
 func TestPartialPageSchedulesTheCheckOfItsDirectory(t *testing.T) {
 	f := newFixture(t)
 	file := f.createFile()
-	request := &protocol.PageRequest{Shard: file.Directory.Home(), Directory: file.Directory, Start: file.Name, Limit: 10, Duration: statemachine.MaxReadLease}
+	request := &protocol.PageRequest{
+		Shard: file.Directory.Home(), Directory: file.Directory, Start: file.Name, Limit: 10,
+		Duration: statemachine.MaxReadLease,
+	}
 	require.NotZero(t, mustCall(f, mountrpc.LeasePage, request).Lease.ID)
 	_, isScheduled := f.syncer.usedNames.Load(model.Location{Directory: file.Directory})
 	require.True(t, isScheduled)
@@ -192,9 +210,13 @@ func TestPartialPageSchedulesTheCheckOfItsDirectory(t *testing.T) {
 
 func TestRequestsBeyondThePageLimitsAreRefused(t *testing.T) {
 	f := newFixture(t)
-	_, lengthErr := tryCall(f, mountrpc.LeasePage, &protocol.PageRequest{Shard: 1, Limit: protocol.MaxLeasedEntryCount + 1})
+	_, lengthErr := tryCall(f, mountrpc.LeasePage, &protocol.PageRequest{
+		Shard: 1, Limit: protocol.MaxLeasedEntryCount + 1,
+	})
 	_, durationErr := tryCall(f, mountrpc.LeasePage, &protocol.PageRequest{Shard: 1, Duration: time.Second})
-	_, reportErr := tryCall(f, mountrpc.ReportUsedNames, &protocol.UsedNames{Locations: make([]model.Location, protocol.MaxUsedNameCount+1)})
+	_, reportErr := tryCall(f, mountrpc.ReportUsedNames, &protocol.UsedNames{
+		Locations: make([]model.Location, protocol.MaxUsedNameCount+1),
+	})
 	_, directoryErr := tryCall(f, mountrpc.ReportUsedNames, &protocol.UsedNames{Locations: make([]model.Location, 1)})
 	_, renewalErr := tryCall(f, mountrpc.RenewDirectories, &dirlease.RenewalRequest{Renewals: make([]dirlease.Renewal, 5)})
 	for _, err := range []error{lengthErr, durationErr, reportErr, directoryErr, renewalErr} {

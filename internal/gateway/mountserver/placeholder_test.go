@@ -24,9 +24,12 @@ func TestLookupThatRacesWithAnImportServesNoPlaceholderPermissions(t *testing.T)
 			return err
 		}
 		transition := keytable.Transition{Key: location.Name, Sequence: reply.Record.Sequence, Import: &keytable.Import{
-			Directory: location.Directory, Kind: model.KindFile, Version: keytable.Version{ID: id}, Attributes: model.Attributes{Mode: 0o644}, NeedsMetadata: true,
+			Directory: location.Directory, Kind: model.KindFile, Version: keytable.Version{ID: id},
+			Attributes: model.Attributes{Mode: 0o644}, NeedsMetadata: true,
 		}}
-		if _, err = keytable.Apply.Call(ctx, node, shard, &keytable.TransitionBatch{Transitions: []keytable.Transition{transition}}); err == nil {
+		if _, err = keytable.Apply.Call(ctx, node, shard, &keytable.TransitionBatch{
+			Transitions: []keytable.Transition{transition},
+		}); err == nil {
 			_, err = keytable.GetRecord.Call(ctx, node, shard, &keytable.KeyQuery{Key: location.Name}) // waits for the delivery
 		}
 		return err
@@ -38,11 +41,14 @@ func TestLookupThatRacesWithAnImportServesNoPlaceholderPermissions(t *testing.T)
 			err = importVersion(ctx, "second")
 		}
 		if err == nil {
-			_, err = bucketsync.SetMetadata.Call(ctx, node, location.Directory.Home(), &bucketsync.MetadataBatch{Entries: []namespace.Metadata{{
-				File: model.FileRef{Location: location, Inode: entry.Stat.Inode}, Revision: entry.Stat.Revision, Kind: model.KindFile, Attributes: model.Attributes{Mode: 0o600},
-			}}})
+			_, err = bucketsync.SetMetadata.Call(ctx, node, location.Directory.Home(),
+				&bucketsync.MetadataBatch{Entries: []namespace.Metadata{{
+					File: model.FileRef{Location: location, Inode: entry.Stat.Inode}, Revision: entry.Stat.Revision,
+					Kind: model.KindFile, Attributes: model.Attributes{Mode: 0o600},
+				}}})
 		}
 		return err
 	}))
-	require.EqualValues(t, 0o600, mustCall(f, mountrpc.Lookup, &protocol.LookupRequest{Location: location}).Snapshot.Stat.Attributes.Mode)
+	require.EqualValues(t, 0o600,
+		mustCall(f, mountrpc.Lookup, &protocol.LookupRequest{Location: location}).Snapshot.Stat.Attributes.Mode)
 }

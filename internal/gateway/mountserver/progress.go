@@ -66,7 +66,8 @@ func (c *call) reportProgress(ctx context.Context, report *protocol.ProgressRepo
 		return nil, err
 	}
 	if len(report.Files) > protocol.MaxProgressFiles {
-		return nil, status.Errorf(status.InvalidArgument, "a progress report has %d files; the limit is %d", len(report.Files), protocol.MaxProgressFiles)
+		return nil, status.Errorf(status.InvalidArgument, "a progress report has %d files; the limit is %d",
+			len(report.Files), protocol.MaxProgressFiles)
 	}
 	renamed := &protocol.ProgressReport{}
 	for _, progress := range report.Files {

@@ -13,7 +13,9 @@ import (
 // createRoot creates the root directory if necessary, with the permissions that an earlier cluster has stored.
 func (s *Server) createRoot(ctx context.Context, leader *shard.Leader) error {
 	settings, exists := s.Root, false
-	if err := leader.Read(ctx, func(view *statemachine.View) { exists = namespace.LoadEntry(view, model.RootRef.Location) != nil }); err != nil || exists {
+	if err := leader.Read(ctx, func(view *statemachine.View) {
+		exists = namespace.LoadEntry(view, model.RootRef.Location) != nil
+	}); err != nil || exists {
 		return err
 	}
 	// Until this cluster owns the prefix, another one can change those permissions.

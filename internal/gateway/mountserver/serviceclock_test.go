@@ -21,7 +21,8 @@ func TestServiceTimerExcludesTimeWithoutQuorum(t *testing.T) {
 		})
 		timer := serviceTime.AfterFunc(duration, func() { close(fired) })
 		<-fired
-		require.WithinRange(t, time.Now(), start.Add(duration+outageDuration), start.Add(duration+outageDuration+maxServiceStep))
+		require.WithinRange(t, time.Now(), start.Add(duration+outageDuration),
+			start.Add(duration+outageDuration+maxServiceStep))
 		require.False(t, timer.Stop())
 	})
 }

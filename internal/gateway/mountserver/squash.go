@@ -17,9 +17,12 @@ import (
 // The checks of a host with root squashing that concern reads, or directories, whose entries are on other shards.
 // See journal/decisions/root-squash-on-the-gateway.md.
 
-// authorizeDirectory refuses a squashed origin if only root has access to directory, or can search one of its ancestors.
-// It returns the attributes that it has checked, and leaves the error for a removed directory to the request itself.
-func (s *Server) authorizeDirectory(ctx context.Context, origin *namespace.Origin, directory model.InodeID, access uint32) (model.Attributes, error) {
+// authorizeDirectory refuses a squashed origin if only root has access to directory, or can search one of its
+// ancestors. It returns the attributes that it has checked, and leaves the error for a removed directory to the request
+// itself.
+func (s *Server) authorizeDirectory(
+	ctx context.Context, origin *namespace.Origin, directory model.InodeID, access uint32,
+) (model.Attributes, error) {
 	if !origin.IsSquashed || directory == model.RootParent {
 		return model.Attributes{}, nil
 	}
@@ -42,11 +45,15 @@ func (s *Server) authorizeDirectory(ctx context.Context, origin *namespace.Origi
 	}
 }
 
-// authorizePath checks the directories that exist on the path to prefix, and returns the last one's entry, or the zero Stat.
-func (s *Server) authorizePath(ctx context.Context, origin *namespace.Origin, prefix string, access uint32) (model.Stat, error) {
+// authorizePath checks the directories that exist on the path to prefix, and returns the last one's entry, or the zero
+// Stat.
+func (s *Server) authorizePath(
+	ctx context.Context, origin *namespace.Origin, prefix string, access uint32,
+) (model.Stat, error) {
 	// The certificate itself permits the lookups that lead to its prefix.
 	exemptCount := strings.Count(origin.Prefix, "/")
-	for location, names := model.RootRef.Location, keymap.EncodePrefix(prefix); ; names, exemptCount = names[1:], exemptCount-1 {
+	for location, names := model.RootRef.Location, keymap.EncodePrefix(prefix); ; names, exemptCount = names[1:],
+		exemptCount-1 {
 		stat, err := s.getDirectoryStat(ctx, location)
 		required := model.AccessSearch
 		if len(names) == 0 {
@@ -70,7 +77,9 @@ func (s *Server) getDirectoryStat(ctx context.Context, location model.Location) 
 	for err == nil && stat.PermissionSource == model.PermissionsUnknown {
 		var result *namespace.Result
 		if err = s.Syncer.CheckName(ctx, location); err == nil {
-			query := &namespace.FileQuery{Origin: namespace.Origin{NamesChecked: true}, File: model.FileRef{Location: location}, IsStat: true}
+			query := &namespace.FileQuery{
+				Origin: namespace.Origin{NamesChecked: true}, File: model.FileRef{Location: location}, IsStat: true,
+			}
 			result, err = namespace.Lookup.Call(ctx, s.Node, location.Directory.Home(), query)
 		}
 		if err == nil {
@@ -86,7 +95,8 @@ func (s *Server) getDirectoryStat(ctx context.Context, location model.Location) 
 func (s *Server) authorizeNames(ctx context.Context, command command) error {
 	switch origin, _, location := command.GetHeader(); command := command.(type) {
 	case *namespace.CreateCommand:
-		if command.Request.RestoresDirectory && command.Request.Kind == model.KindDirectory { // as restorePrefix, for a directory in use
+		// as restorePrefix, for a directory in use
+		if command.Request.RestoresDirectory && command.Request.Kind == model.KindDirectory {
 			_, err := s.authorizeDirectory(ctx, origin, location.Directory, model.AccessSearch)
 			return err
 		}
@@ -110,8 +120,8 @@ func (s *Server) authorizeNames(ctx context.Context, command command) error {
 	return nil
 }
 
-// restrictRestoredDirectory keeps a squashed host from gaining a writable directory, with prefix and attributes, in one of root.
-// Unless such a directory has had that prefix, it becomes root's.
+// restrictRestoredDirectory keeps a squashed host from gaining a writable directory, with prefix and attributes, in one
+// of root. Unless such a directory has had that prefix, it becomes root's.
 func (c *call) restrictRestoredDirectory(ctx context.Context, prefix string, attributes *model.Attributes) error {
 	origin := makeOrigin(c.identity)
 	if !origin.IsSquashed || !attributes.PermitsNonRoot(model.AccessWrite) || prefix == origin.Prefix {
@@ -122,14 +132,17 @@ func (c *call) restrictRestoredDirectory(ctx context.Context, prefix string, att
 	if err != nil || parent.Attributes.PermitsNonRoot(model.AccessWrite|model.AccessSearch) {
 		return err
 	}
-	err = c.findRetiredObject(ctx, c.term.leader.Shard, &namespace.RetiredObjectQuery{Hash: namespace.HashWritableDirectory(prefix)})
+	err = c.findRetiredObject(ctx, c.term.leader.Shard, &namespace.RetiredObjectQuery{
+		Hash: namespace.HashWritableDirectory(prefix),
+	})
 	if status.Is(err, status.NotFound) {
 		attributes.UID, attributes.Mode, err = 0, attributes.Mode&^0o022, nil
 	}
 	return err
 }
 
-// restrictRestoredEntry is restrictRestoredDirectory for request. It leaves the error for a removed parent to the request itself.
+// restrictRestoredEntry is restrictRestoredDirectory for request. It leaves the error for a removed parent to the
+// request itself.
 func (c *call) restrictRestoredEntry(ctx context.Context, request *protocol.CreateRequest) error {
 	if !c.identity.RootSquash {
 		return nil
@@ -165,8 +178,11 @@ func (c *call) authorizeRestoredName(ctx context.Context, parentPrefix, prefix s
 	return origin.NewSquashError()
 }
 
-// authorizeEntryChange covers a new or removed name in directory. In a sticky directory of root, it keeps requiredOwner from permitting root's files.
-func (s *Server) authorizeEntryChange(ctx context.Context, origin *namespace.Origin, directory model.InodeID, requiredOwner *model.User) error {
+// authorizeEntryChange covers a new or removed name in directory. In a sticky directory of root, it keeps requiredOwner
+// from permitting root's files.
+func (s *Server) authorizeEntryChange(
+	ctx context.Context, origin *namespace.Origin, directory model.InodeID, requiredOwner *model.User,
+) error {
 	attributes, err := s.authorizeDirectory(ctx, origin, directory, model.AccessWrite|model.AccessSearch)
 	if attributes.UID == 0 && attributes.Mode&syscall.S_ISVTX != 0 && *requiredOwner <= model.MakeUser(0) {
 		*requiredOwner = model.MakeUser(anonymousID)
@@ -174,9 +190,11 @@ func (s *Server) authorizeEntryChange(ctx context.Context, origin *namespace.Ori
 	return err
 }
 
-// authorizeContent refuses the extents and extended attributes of the inode with stat in directory, if only root can open it.
-// The mount needs them for each kind of access.
-func (s *Server) authorizeContent(ctx context.Context, origin *namespace.Origin, directory model.InodeID, stat *model.Stat) error {
+// authorizeContent refuses the extents and extended attributes of the inode with stat in directory, if only root can
+// open it. The mount needs them for each kind of access.
+func (s *Server) authorizeContent(
+	ctx context.Context, origin *namespace.Origin, directory model.InodeID, stat *model.Stat,
+) error {
 	switch attributes := stat.Attributes; {
 	case !origin.IsSquashed, attributes.PermitsNonRoot(model.AccessWrite), stat.Revision < stat.SquashedBaseLimit:
 		return nil // An open handle must be able to save, whatever has happened to the directory.

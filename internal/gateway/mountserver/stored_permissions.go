@@ -9,10 +9,12 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 )
 
-// permissionStoreTimeout bounds the delay of a change by a slow store. The gateways' periodic check repeats what has failed.
+// permissionStoreTimeout bounds the delay of a change by a slow store. The gateways' periodic check repeats what has
+// failed.
 const permissionStoreTimeout = 10 * time.Second
 
-// changeRootPermissions runs change, and stores the permissions from before and after it for a restore or a new cluster.
+// changeRootPermissions runs change, and stores the permissions from before and after it for a restore or a new
+// cluster.
 func (c *call) changeRootPermissions(ctx context.Context, change *mutation) (*protocol.FileReply, error) {
 	change.prepare = func(ctx context.Context, _ model.InodeID) error {
 		root, err := c.findName(ctx, model.RootRef.Location, false)
@@ -41,6 +43,7 @@ func storePermissions(ctx context.Context, store func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(ctx, permissionStoreTimeout)
 	defer cancel()
 	if err := store(ctx); err != nil {
-		slog.Warn("cannot store the permissions of a directory in the bucket; the next check or duplexfs drain stores them", "error", err)
+		slog.Warn("cannot store the permissions of a directory in the bucket; the next check or duplexfs drain stores them",
+			"error", err)
 	}
 }

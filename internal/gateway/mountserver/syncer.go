@@ -29,19 +29,22 @@ type Syncer interface {
 	PreparePage(ctx context.Context, request *protocol.ReadDirectoryRequest) (isListed bool, _ error)
 	// VerifyEntries reads the attributes of the unverified files among the limit entries from first on.
 	VerifyEntries(ctx context.Context, first model.Location, limit int) error
-	// CheckRenameSource imports the deletes of the objects that a rename of location would move, as far as it can in bounded time.
-	// It returns the namespace.RenameCommand.UncheckedTime. finishCheck follows a rename whose outcome is known.
+	// CheckRenameSource imports the deletes of the objects that a rename of location would move, as far as it can in
+	// bounded time. It returns the namespace.RenameCommand.UncheckedTime. finishCheck follows a rename whose outcome is
+	// known.
 	CheckRenameSource(
 		ctx context.Context, location model.Location,
 	) (uncheckedTime int64, finishCheck func(ctx context.Context, isRenamed bool))
 	// CheckNameLength fails with status.NameTooLong if the store refuses the key of an entry with name and kind,
 	// and with status.Unsupported if it would not list that key.
 	CheckNameLength(name string, kind model.Kind) error
-	// CheckDirectoryRemoval fails with status.Unsupported if the store cannot follow the removal or rename of directory, which is imported.
+	// CheckDirectoryRemoval fails with status.Unsupported if the store cannot follow the removal or rename of directory,
+	// which is imported.
 	CheckDirectoryRemoval(ctx context.Context, directory model.InodeID) error
 	// CheckDirectoryName fails with status.Unsupported if the store would not list a new directory at location.
 	CheckDirectoryName(ctx context.Context, location model.Location) error
-	// CheckSubdirectoryNames is CheckDirectoryName for each directory below directory, which is imported, if that had prefix.
+	// CheckSubdirectoryNames is CheckDirectoryName for each directory below directory, which is imported, if that had
+	// prefix.
 	CheckSubdirectoryNames(ctx context.Context, directory model.InodeID, prefix string) error
 	// NoteOpen schedules a rate-limited check of a name that is in use, which heals a lost event. It does not block.
 	NoteOpen(location model.Location, isAbsent bool)

@@ -71,8 +71,10 @@ func checkCreate(request *protocol.CreateRequest) error {
 	if request.Kind < model.KindFile || request.Kind > model.KindSocket {
 		return status.Errorf(status.InvalidArgument, "unknown inode kind %d", request.Kind)
 	}
-	if length := len(request.SymlinkTarget); length > maxSymlinkLength || (length > 0) != (request.Kind == model.KindSymlink) {
-		return status.Errorf(status.InvalidArgument, "a symlink target of %d bytes is invalid for kind %d", length, request.Kind)
+	if length := len(request.SymlinkTarget); length > maxSymlinkLength ||
+		(length > 0) != (request.Kind == model.KindSymlink) {
+		return status.Errorf(status.InvalidArgument, "a symlink target of %d bytes is invalid for kind %d",
+			length, request.Kind)
 	}
 	return nil
 }
@@ -96,9 +98,11 @@ func (c *call) checkSave(ctx context.Context, request *protocol.SaveRequest) err
 	case request.Size > maxFileSize:
 		return status.Errorf(status.TooLarge, "file size %d exceeds the object size limit %d", request.Size, maxFileSize)
 	case request.Retained > min(request.BaseSize, request.Size):
-		return status.Errorf(status.InvalidArgument, "a save retains %d bytes between sizes %d and %d", request.Retained, request.BaseSize, request.Size)
+		return status.Errorf(status.InvalidArgument, "a save retains %d bytes between sizes %d and %d", request.Retained,
+			request.BaseSize, request.Size)
 	case request.Append && len(request.Writes) > 0 && request.Writes[0].Offset < request.Retained:
-		return status.Errorf(status.InvalidArgument, "an append starts at offset %d, below size %d", request.Writes[0].Offset, request.Retained)
+		return status.Errorf(status.InvalidArgument, "an append starts at offset %d, below size %d", request.Writes[0].Offset,
+			request.Retained)
 	case request.Provisional && len(request.Writes) > 0:
 		return status.Errorf(status.InvalidArgument, "a provisional save has %d writes", len(request.Writes))
 	case request.Stage && (request.DraftID == 0 || request.Abandon || request.Withdraw || request.Unlock != nil):

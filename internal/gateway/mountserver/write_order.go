@@ -56,15 +56,19 @@ func (s *Server) registerWriteOrder() {
 	led := &ledTerms{byShard: map[statemachine.ShardID][]uint64{}}
 	s.Node.OnLeader(led.recordTerm)
 	rpc.Handle(s.Node.Mux(), readClock, pki.RoleNode, s.readLeaderClock)
-	rpc.Handle(s.Node.Mux(), readFormerClock, pki.RoleNode, func(_ context.Context, _ *rpc.Conn, query *namespace.ClockQuery) (*namespace.ClockReading, error) {
-		if !led.hasTerm(&query.Stamp) {
-			return nil, status.Errorf(status.NotFound, "this process has not led term %d of shard %d", query.Stamp.Term, query.Stamp.Shard)
-		}
-		return s.readOwnClock(query, query.Stamp.Term, 0), nil
-	})
+	rpc.Handle(s.Node.Mux(), readFormerClock, pki.RoleNode,
+		func(_ context.Context, _ *rpc.Conn, query *namespace.ClockQuery) (*namespace.ClockReading, error) {
+			if !led.hasTerm(&query.Stamp) {
+				return nil, status.Errorf(status.NotFound, "this process has not led term %d of shard %d", query.Stamp.Term,
+					query.Stamp.Shard)
+			}
+			return s.readOwnClock(query, query.Stamp.Term, 0), nil
+		})
 }
 
-func (s *Server) readLeaderClock(_ context.Context, _ *rpc.Conn, query *namespace.ClockQuery) (*namespace.ClockReading, error) {
+func (s *Server) readLeaderClock(
+	_ context.Context, _ *rpc.Conn, query *namespace.ClockQuery,
+) (*namespace.ClockReading, error) {
 	term, err := s.getTerm(query.Stamp.Shard)
 	if err != nil {
 		return nil, err
@@ -72,7 +76,9 @@ func (s *Server) readLeaderClock(_ context.Context, _ *rpc.Conn, query *namespac
 	return s.readOwnClock(query, term.leader.Term, term.start), nil
 }
 
-func (s *Server) readOwnClock(query *namespace.ClockQuery, term uint64, termStart time.Duration) *namespace.ClockReading {
+func (s *Server) readOwnClock(
+	query *namespace.ClockQuery, term uint64, termStart time.Duration,
+) *namespace.ClockReading {
 	return &namespace.ClockReading{
 		Term: term, TermStart: int64(termStart), Uptime: int64(clock.Now()), Node: s.Node.ID(),
 		PeerUptime: int64(s.Node.BoundNodeClock(query.Peer, time.Duration(query.Stamp.Uptime))),
@@ -82,7 +88,8 @@ func (s *Server) readOwnClock(query *namespace.ClockQuery, term uint64, termStar
 // ClockReader reads the boot clocks of the leaders of any shard.
 type ClockReader struct{ Node *shard.Node }
 
-// readStampClock reads the clock that made the stamp of query if its process still runs, and otherwise the current leader's.
+// readStampClock reads the clock that made the stamp of query if its process still runs, and otherwise the current
+// leader's.
 func (r ClockReader) readStampClock(ctx context.Context, query *namespace.ClockQuery) (*namespace.ClockReading, error) {
 	router := r.Node.Router()
 	reading, err := membership.CallShard(ctx, router, query.Stamp.Shard, readClock, query)

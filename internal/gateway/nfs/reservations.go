@@ -83,7 +83,8 @@ func (s *Server) fetchReservations(ctx context.Context, minTime time.Duration) (
 // makeReservationOwner is the same on every gateway.
 func (c *client) makeReservationOwner(owner string) uint64 { return c.id ^ makeOwnerID(owner) }
 
-// checkReservations is step 1. It fails with refusal if another owner denies mode, and with errDelay if that is pending.
+// checkReservations is step 1. It fails with refusal if another owner denies mode, and with errDelay if that is
+// pending.
 func (c *client) checkReservations(inode model.InodeID, owner string, mode openMode, refusal error) (result error) {
 	ctx, now := c.remote.NewCallContext(), clock.Now()
 	for _, minTime := range [...]time.Duration{now - reservationCopyLifetime, now} { // A reservation can have ended.

@@ -60,7 +60,9 @@ func (s *Service) AdmitExport(
 }
 
 // waitAsLeader runs wait with a context that also ends when this node stops leading shard.
-func (s *Service) waitAsLeader(ctx context.Context, shard statemachine.ShardID, wait func(context.Context) error) error {
+func (s *Service) waitAsLeader(
+	ctx context.Context, shard statemachine.ShardID, wait func(context.Context) error,
+) error {
 	leader, err := s.node.GetLeader(shard)
 	if err != nil {
 		return err

@@ -26,7 +26,9 @@ func TestHintThatMissesItsLeaderIsSentAgainOrFails(t *testing.T) {
 		const shardCount = 4
 		router := &eventRouter{nodeBatchers: map[membership.NodeID]*hintBatcher{}}
 		router.getLeader = func(shard statemachine.ShardID) membership.NodeID { return membership.NodeID(shard+1) / 2 }
-		router.sendToNode = func(_ context.Context, node membership.NodeID, keys []engine.KeyHints) (results []HintResult, err error) {
+		router.sendToNode = func(
+			_ context.Context, node membership.NodeID, keys []engine.KeyHints,
+		) (results []HintResult, err error) {
 			if node == 2 {
 				return nil, errTermEnded
 			}
@@ -39,7 +41,9 @@ func TestHintThatMissesItsLeaderIsSentAgainOrFails(t *testing.T) {
 			}
 			return results, nil
 		}
-		sendToShard := func(_ context.Context, shard statemachine.ShardID, keys []engine.KeyHints) (results []HintResult, err error) {
+		sendToShard := func(
+			_ context.Context, shard statemachine.ShardID, keys []engine.KeyHints,
+		) (results []HintResult, err error) {
 			if shard == 4 {
 				return nil, errTermEnded
 			}
@@ -55,8 +59,12 @@ func TestHintThatMissesItsLeaderIsSentAgainOrFails(t *testing.T) {
 		var expected []HintResult
 		for index := range 100 {
 			key := fmt.Sprint(index, "/a")
-			resultsByShard := []HintResult{{}, {Cause: "node " + key}, {Cause: "shard " + key}, {Cause: "shard " + key}, {status.Unavailable, errTermEnded.Error()}}
-			keys, expected = append(keys, engine.KeyHints{Key: key}), append(expected, resultsByShard[keytable.GetShard(key, shardCount)])
+			resultsByShard := []HintResult{
+				{}, {Cause: "node " + key}, {Cause: "shard " + key}, {Cause: "shard " + key},
+				{status.Unavailable, errTermEnded.Error()},
+			}
+			keys = append(keys, engine.KeyHints{Key: key})
+			expected = append(expected, resultsByShard[keytable.GetShard(key, shardCount)])
 		}
 		require.Equal(t, expected, router.routeHints(t.Context(), keys))
 	})

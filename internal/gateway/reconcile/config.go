@@ -52,19 +52,25 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 	flags.Var(newIDFlag(&file.UID, &directory.UID), "default-uid", "owner of objects that have no file attributes")
 	flags.Var(newIDFlag(&file.GID, &directory.GID), "default-gid", "group of objects that have no file attributes")
 	flags.Var(newModeFlag(&file.Mode), "default-file-mode", "permissions of objects that have no file attributes")
-	flags.Var(newModeFlag(&directory.Mode), "default-directory-mode", "permissions of directories that have no file attributes")
-	flags.DurationVar(&config.ExportDelay, "export-delay", config.ExportDelay, "time from a file's first unexported save to its export; later saves share that version")
+	flags.Var(newModeFlag(&directory.Mode), "default-directory-mode",
+		"permissions of directories that have no file attributes")
+	flags.DurationVar(&config.ExportDelay, "export-delay", config.ExportDelay,
+		"time from a file's first unexported save to its export; later saves share that version")
 	flags.DurationVar(&config.RaceWindow.Fixed, "race-window", config.RaceWindow.Fixed,
 		"time within which a save that a PUT replaces, or a PUT that a program replaces unread, is retained")
-	flags.DurationVar(&config.RaceWindow.PerMiB, "race-window-per-mib", config.RaceWindow.PerMiB, "addition to --race-window for each MiB of the PUT")
+	flags.DurationVar(&config.RaceWindow.PerMiB, "race-window-per-mib", config.RaceWindow.PerMiB,
+		"addition to --race-window for each MiB of the PUT")
 	flags.IntVar(&config.EagerImportRate, "eager-import-rate", config.EagerImportRate,
 		"events per second that this gateway imports at once; further new keys get their attributes on first use")
 	flags.IntVar(&config.CheckRate, "check-rate", config.CheckRate,
 		"used names and directories per second that this gateway checks for lost events")
 	flags.Bool("trust-events", false, "")
 	_ = flags.MarkDeprecated("trust-events", "it has no effect; see --eager-import-rate") // The flag exists.
-	flags.DurationVar(&config.PermissionCheckInterval, "permission-check-interval", config.PermissionCheckInterval, "time between searches for private files whose objects lack their permissions; keep it below the lifetime of noncurrent versions")
-	flags.IntVar(&config.ScanRate, "scan-rate", config.ScanRate, "versions per second that this gateway lists to repair lost events; each request counts as at least 100")
+	flags.DurationVar(&config.PermissionCheckInterval, "permission-check-interval", config.PermissionCheckInterval,
+		"time between searches for private files whose objects lack their permissions; "+
+			"keep it below the lifetime of noncurrent versions")
+	flags.IntVar(&config.ScanRate, "scan-rate", config.ScanRate,
+		"versions per second that this gateway lists to repair lost events; each request counts as at least 100")
 }
 
 // Validate checks the ranges of the settings.
@@ -77,7 +83,8 @@ func (c *Config) Validate() error {
 	case c.ExportDelay < 0 || c.ExportDelay > maxExportDelay:
 		return fmt.Errorf("--export-delay is %v; it must be between 0 and %v", c.ExportDelay, maxExportDelay)
 	case c.RaceWindow.Fixed < 0 || c.RaceWindow.PerMiB < 0 || c.RaceWindow.PerMiB > maxRaceWindowPerMiB:
-		return fmt.Errorf("--race-window is %v and --race-window-per-mib is %v; neither may be negative, and the second is at most %v",
+		return fmt.Errorf(
+			"--race-window is %v and --race-window-per-mib is %v; neither may be negative, and the second is at most %v",
 			c.RaceWindow.Fixed, c.RaceWindow.PerMiB, maxRaceWindowPerMiB)
 	case c.PermissionCheckInterval < time.Second:
 		return fmt.Errorf("--permission-check-interval is %v; it must be at least 1s", c.PermissionCheckInterval)

@@ -28,7 +28,8 @@ func (s *Service) CheckDirectoryName(ctx context.Context, location model.Locatio
 	if capabilities, err := s.bucket.GetCapabilities(); err != nil || capabilities.ListsBelowObjects {
 		return err
 	}
-	if entry, err := s.engine.GetSummary(ctx, location); entry != nil || err != nil { // The mutation reports a name that is in use.
+	// The mutation reports a name that is in use.
+	if entry, err := s.engine.GetSummary(ctx, location); entry != nil || err != nil {
 		return engine.IgnoreStale(err)
 	}
 	directory, err := s.engine.GetCurrentDirectory(ctx, location.Directory)

@@ -14,7 +14,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
-// The time between the calls of a busy gateway to another grows with the number of gateways; see journal/decisions/sync-batching.md.
+// The time between the calls of a busy gateway to another grows with the number of gateways; see
+// journal/decisions/sync-batching.md.
 const (
 	eventIntervalPerNode = 20 * time.Millisecond
 	maxEventInterval     = 200 * time.Millisecond
@@ -38,7 +39,9 @@ type eventRouter struct {
 	nodeBatchers map[membership.NodeID]*hintBatcher
 }
 
-func newHintBatcher[Target any](target Target, send func(context.Context, Target, []engine.KeyHints) ([]HintResult, error)) *hintBatcher {
+func newHintBatcher[Target any](
+	target Target, send func(context.Context, Target, []engine.KeyHints) ([]HintResult, error),
+) *hintBatcher {
 	return workqueue.NewBatcher(eventBatchDelay, eventBatchLength, func(keys []engine.KeyHints) ([]HintResult, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), eventTimeout)
 		defer cancel()
@@ -47,7 +50,9 @@ func newHintBatcher[Target any](target Target, send func(context.Context, Target
 }
 
 func (s *Service) newEventRouter() *eventRouter {
-	router := &eventRouter{getLeader: s.node.Router().GetLeader, sendToNode: s.sendEvents, nodeBatchers: map[membership.NodeID]*hintBatcher{}}
+	router := &eventRouter{
+		getLeader: s.node.Router().GetLeader, sendToNode: s.sendEvents, nodeBatchers: map[membership.NodeID]*hintBatcher{},
+	}
 	sendToShard := func(ctx context.Context, shard statemachine.ShardID, keys []engine.KeyHints) ([]HintResult, error) {
 		return s.sendHints(ctx, &HintRequest{Shard: shard, Keys: keys})
 	}
@@ -90,7 +95,9 @@ func (r *eventRouter) routeHints(ctx context.Context, keys []engine.KeyHints) []
 	return results
 }
 
-func (s *Service) sendEvents(ctx context.Context, node membership.NodeID, keys []engine.KeyHints) ([]HintResult, error) {
+func (s *Service) sendEvents(
+	ctx context.Context, node membership.NodeID, keys []engine.KeyHints,
+) ([]HintResult, error) {
 	conn, err := s.node.Router().GetConn(ctx, node)
 	if err != nil {
 		return nil, err

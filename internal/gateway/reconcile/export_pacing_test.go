@@ -77,6 +77,7 @@ func TestOnlyTransientFailuresStayInTheBacklog(t *testing.T) {
 	waitUntil(t, func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return s.failingCount == 20 && s.workers.backlog.HasCapacity(deniedSize) && !s.workers.backlog.HasCapacity(throttledSize)
+		return s.failingCount == 20 && s.workers.backlog.HasCapacity(deniedSize) &&
+			!s.workers.backlog.HasCapacity(throttledSize)
 	})
 }

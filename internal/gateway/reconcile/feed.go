@@ -142,7 +142,8 @@ func (s *Service) importKeys(ctx context.Context, keys []engine.KeyHints) error 
 	stuck := getStuckKeys(ctx)
 	for deadline := clock.Now() + stuckDuration; ; {
 		failed, err := s.importOnce(ctx, stuck.filterKeys(keys), true)
-		isOverdue := clock.Now() > deadline && slices.ContainsFunc(failed, func(key failedKey) bool { return key.code != status.Pending })
+		isOverdue := clock.Now() > deadline &&
+			slices.ContainsFunc(failed, func(key failedKey) bool { return key.code != status.Pending })
 		isBlocked := stuck.hasAnyKey() && clock.Now() > deadline-stuckDuration+furtherKeyTimeout
 		if (isOverdue || isBlocked) && stuck != nil && ctx.Err() == nil && !s.health.IsBucketUnreachable() {
 			stuck.addKeys(failed)
@@ -165,7 +166,9 @@ type failedKey struct {
 }
 
 // importOnce returns the keys that were not imported, and the cause for one of them.
-func (s *Service) importOnce(ctx context.Context, keys []engine.KeyHints, isInteractive bool) (failed []failedKey, cause error) {
+func (s *Service) importOnce(
+	ctx context.Context, keys []engine.KeyHints, isInteractive bool,
+) (failed []failedKey, cause error) {
 	getShard := func(key *engine.KeyHints) statemachine.ShardID {
 		return keytable.GetShard(key.Key, s.node.ShardCount())
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple EventBatch HintRequest HintResult HintReply SubtreeRequest ImportProgress StuckKey ShardStatus NodeStatus
+//msgp:vartuple EventBatch HintRequest HintResult HintReply SubtreeRequest ImportProgress StuckKey ShardStatus
+//msgp:vartuple NodeStatus
 //msgp:vartuple FailingReads
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace status.Code with:uint8

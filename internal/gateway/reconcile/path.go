@@ -54,7 +54,9 @@ func (s *Service) PollPathImport(ctx context.Context, names []string) (*ImportPr
 
 // SyncPath returns once both sides have every change at or below the path of names that preceded the call,
 // except those of the keys in its result. It does not wait for the keys in skipped.
-func (s *Service) SyncPath(ctx context.Context, names []string, skipped map[string]string) (causeByStuckKey map[string]string, err error) {
+func (s *Service) SyncPath(
+	ctx context.Context, names []string, skipped map[string]string,
+) (causeByStuckKey map[string]string, err error) {
 	stuck := &stuckKeys{causeByKey: maps.Collect(maps.All(skipped))}
 	err = s.syncPath(context.WithValue(ctx, stuckKeysContextKey{}, stuck), names)
 	return stuck.causeByKey, err
@@ -94,7 +96,9 @@ func (s *Service) awaitRetainedCopies(ctx context.Context, prefix string) error 
 
 // newSyncRepair returns a repair that waits for its imports and audits.
 func (s *Service) newSyncRepair() *engine.Repair {
-	return &engine.Repair{Engine: s.engine, ImportKeys: s.importKeys, NeedsAudit: s.needsAudit, RangeConcurrency: rangeConcurrency}
+	return &engine.Repair{
+		Engine: s.engine, ImportKeys: s.importKeys, NeedsAudit: s.needsAudit, RangeConcurrency: rangeConcurrency,
+	}
 }
 
 // RestorePrefix creates the implicit directories that are missing on the path to prefix.
@@ -199,10 +203,12 @@ func (s *Service) syncDirectory(ctx context.Context, group *errgroup.Group, id m
 func (s *Service) finishEmptyChecksUpward(ctx context.Context, directory *namespace.Directory) error {
 	for {
 		parent := directory.Location.Directory
-		if err := engine.IgnoreStale(s.finishEmptyCheck(ctx, directory)); err != nil || parent == model.RootDirectory || parent == model.RootParent {
+		if err := engine.IgnoreStale(s.finishEmptyCheck(ctx, directory)); err != nil || parent == model.RootDirectory ||
+			parent == model.RootParent {
 			return err
 		}
-		page, err := bucketsync.ListSummaries.Call(ctx, s.node, parent.Home(), &bucketsync.SummaryQuery{Directory: parent, Limit: 1})
+		page, err := bucketsync.ListSummaries.Call(ctx, s.node, parent.Home(),
+			&bucketsync.SummaryQuery{Directory: parent, Limit: 1})
 		if err != nil || len(page.Entries) > 0 {
 			return err
 		}
@@ -236,7 +242,12 @@ func (s *Service) awaitDelete(ctx context.Context, key string) error {
 			return err
 		}
 		if stuck.hasAnyKey() && clock.Now() > deadline { // A key stays while the copy to its new name is stuck.
-			stuck.addKeys([]failedKey{{KeyHints: engine.KeyHints{Key: key}, cause: fmt.Errorf("wait for the delete of key %q: its file can have moved to a stuck key", key)}})
+			stuck.addKeys([]failedKey{
+				{
+					KeyHints: engine.KeyHints{Key: key},
+					cause:    fmt.Errorf("wait for the delete of key %q: its file can have moved to a stuck key", key),
+				},
+			})
 		}
 		if err := s.exportNow(ctx, key); err != nil {
 			return ignoreSkippedKey(err)

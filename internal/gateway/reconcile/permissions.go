@@ -51,7 +51,8 @@ func (s *Service) StoreRootPermissions(ctx context.Context) error {
 			return err
 		}
 		root, err := s.engine.GetSummary(ctx, model.RootRef.Location)
-		if root == nil || root.Stat.PermissionSource != model.PermissionsOwn || stored != nil && *stored == root.Stat.Attributes.GetPermissions() {
+		if root == nil || root.Stat.PermissionSource != model.PermissionsOwn ||
+			stored != nil && *stored == root.Stat.Attributes.GetPermissions() {
 			return err
 		}
 		err = s.engine.ProtectEntries(ctx, model.RootDirectory, root.Stat.Attributes)

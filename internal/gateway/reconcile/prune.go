@@ -33,7 +33,8 @@ func (s *Service) removeIfEmpty(ctx context.Context, parent, id model.InodeID) e
 	bothPasses := &namespace.DirectoryList{Directories: []model.InodeID{id, id}}
 	_, err := namespace.CheckEmptyDirectories.Call(ctx, s.node, id.Home(), bothPasses)
 	// The removal takes three messages between the two shards.
-	for count, source, target := 0, id.Home(), parent.Home(); err == nil && count < 3; count, source, target = count+1, target, source {
+	for count, source, target := 0, id.Home(), parent.Home(); err == nil &&
+		count < 3; count, source, target = count+1, target, source {
 		err = statemachine.FlushOutbox(ctx, s.node, source, target)
 	}
 	return err

@@ -22,7 +22,9 @@ func (s *Service) FindUnknownDelete(ctx context.Context, key string, record *key
 }
 
 // FindUnseenImport is engine.Engine.FindUnseenImport.
-func (s *Service) FindUnseenImport(ctx context.Context, key string, record *keytable.Record, source *namespace.ExportSource) (*bucket.Object, error) {
+func (s *Service) FindUnseenImport(
+	ctx context.Context, key string, record *keytable.Record, source *namespace.ExportSource,
+) (*bucket.Object, error) {
 	return s.engine.FindUnseenImport(ctx, key, record, source)
 }
 
@@ -32,6 +34,8 @@ func (s *Service) IsDeletedBeforeRename(ctx context.Context, source *namespace.E
 }
 
 // PrepareUpload is engine.Engine.PrepareUpload.
-func (s *Service) PrepareUpload(ctx context.Context, key string, source namespace.ExportSource, replaced model.VersionID) (*content.Upload, error) {
+func (s *Service) PrepareUpload(
+	ctx context.Context, key string, source namespace.ExportSource, replaced model.VersionID,
+) (*content.Upload, error) {
 	return s.engine.PrepareUpload(ctx, key, source, replaced)
 }

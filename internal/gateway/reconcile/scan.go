@@ -57,7 +57,8 @@ func (t *term) listSmallDirectory(ctx context.Context, id model.InodeID) error {
 	if !page.IsTruncated {
 		err = t.service.ListDirectory(ctx, id, false)
 	}
-	return cmp.Or(err, t.scanPacer.waitAfterRequest(ctx), t.service.throttleScan(ctx, 2*max(minScanPageCost, len(page.Versions)+len(page.Prefixes))))
+	return cmp.Or(err, t.scanPacer.waitAfterRequest(ctx),
+		t.service.throttleScan(ctx, 2*max(minScanPageCost, len(page.Versions)+len(page.Prefixes))))
 }
 
 func (s *Service) throttleScan(ctx context.Context, itemCount int) error {
@@ -93,7 +94,8 @@ func (t *term) newPacedScan() *engine.Repair {
 	repair := t.newScan()
 	importKeys, throttle := repair.ImportKeys, repair.Throttle
 	repair.ImportKeys = func(ctx context.Context, keys []engine.KeyHints) error {
-		if slices.ContainsFunc(keys, func(key engine.KeyHints) bool { return !key.Hints.HasOtherEvent }) { // which each pass gives an unversioned marker
+		// which each pass gives an unversioned marker
+		if slices.ContainsFunc(keys, func(key engine.KeyHints) bool { return !key.Hints.HasOtherEvent }) {
 			t.scanPacer.noteReason()
 		}
 		return importKeys(ctx, keys)

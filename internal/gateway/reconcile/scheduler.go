@@ -133,10 +133,14 @@ func (w hintWaiter) setResult(err error) {
 	}
 }
 
-func newScheduler(ctx, exportContext context.Context, workers *workers, exportDelay time.Duration, worker keyWorker, requestLoad func(keytable.Class)) *scheduler {
+func newScheduler(
+	ctx, exportContext context.Context, workers *workers, exportDelay time.Duration, worker keyWorker,
+	requestLoad func(keytable.Class),
+) *scheduler {
 	return &scheduler{
-		ctx: ctx, exportContext: exportContext, workers: workers, exportDelay: exportDelay, worker: worker, requestLoad: requestLoad,
-		hasDelayed: newTrigger(), hasCapacity: [...]trigger{newTrigger(), newTrigger()},
+		ctx: ctx, exportContext: exportContext, workers: workers, exportDelay: exportDelay, worker: worker,
+		requestLoad: requestLoad,
+		hasDelayed:  newTrigger(), hasCapacity: [...]trigger{newTrigger(), newTrigger()},
 		tasks: map[string]*task{}, settleTime: clock.Now() + bucket.WriteLifetime,
 	}
 }
@@ -302,7 +306,8 @@ func (s *scheduler) loadMark(key string, class keytable.Class, markTime time.Dur
 func (s *scheduler) tryLoadMark(key string, class keytable.Class, markTime time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if class == keytable.ClassMove && s.moveCount >= maxMoveCount || class == keytable.ClassOrdinary && len(s.tasks) >= maxTaskCount {
+	if class == keytable.ClassMove && s.moveCount >= maxMoveCount ||
+		class == keytable.ClassOrdinary && len(s.tasks) >= maxTaskCount {
 		return false
 	}
 	t := s.getOrAddTask(key)
@@ -328,7 +333,9 @@ func (s *scheduler) dispatchTask(t *task) {
 	if t.runningPool != nil || s.ctx.Err() != nil {
 		return
 	}
-	hasHints, hasSave, class := !t.hints.IsEmpty() || len(t.waiters) > 0, t.needsExport && t.markTime != 0, admission.Classify(t.export.size)
+	hasHints := !t.hints.IsEmpty() || len(t.waiters) > 0
+	hasSave := t.needsExport && t.markTime != 0
+	class := admission.Classify(t.export.size)
 	if hasSave && t.failure == nil {
 		s.workers.backlog.QueueExport(&t.export.backlogShare, t.export.size)
 	}
@@ -491,7 +498,8 @@ func (s *scheduler) scheduleRetry(t *task, hints engine.Hints, isExport bool, er
 		delay = stuckRetryDelay
 		if !f.isReported {
 			f.isReported = true
-			slog.Warn("a key cannot be synchronized; its data is kept and the attempt will be repeated", "key", t.key.Name, "error", err)
+			slog.Warn("a key cannot be synchronized; its data is kept and the attempt will be repeated",
+				"key", t.key.Name, "error", err)
 		}
 	}
 	f.count++

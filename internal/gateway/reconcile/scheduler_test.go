@@ -64,7 +64,8 @@ func TestHintsCoalesceWhileTheKeyIsExported(t *testing.T) {
 	s.addMark("a")
 	<-started
 	for _, version := range []model.VersionID{"v1", "v2", "v1"} {
-		require.Equal(t, []HintResult{resultInProgress}, s.submitHints(announceVersion("a", version), false, time.Millisecond))
+		require.Equal(t, []HintResult{resultInProgress},
+			s.submitHints(announceVersion("a", version), false, time.Millisecond))
 	}
 	require.Empty(t, imported)
 	close(release)

@@ -142,7 +142,9 @@ func New(config Config, dependencies Dependencies) *Service {
 	return s
 }
 
-func handleCall[Request, Response any](mux *rpc.Mux, method rpc.Method[Request, Response], serve func(context.Context, *Request) (*Response, error)) {
+func handleCall[Request, Response any](
+	mux *rpc.Mux, method rpc.Method[Request, Response], serve func(context.Context, *Request) (*Response, error),
+) {
 	rpc.Handle(mux, method, pki.RoleNode, func(ctx context.Context, _ *rpc.Conn, request *Request) (*Response, error) {
 		return serve(ctx, request)
 	})

@@ -22,21 +22,30 @@ const (
 )
 
 var (
-	eventCount          = promauto.NewCounter(prometheus.CounterOpts{Name: "duplexfs_events_processed_total", Help: "Events whose effect is durable."})
-	scannedVersionCount = promauto.NewCounter(prometheus.CounterOpts{Name: "duplexfs_scanned_versions_total", Help: "Versions and prefixes that the repair scan listed."})
-	admitWaitSeconds    = promauto.NewCounter(prometheus.CounterOpts{Name: "duplexfs_backpressure_seconds_total", Help: "Time that saves and locks waited for the bucket or the export backlog."})
+	eventCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_events_processed_total", Help: "Events whose effect is durable.",
+	})
+	scannedVersionCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_scanned_versions_total", Help: "Versions and prefixes that the repair scan listed.",
+	})
+	admitWaitSeconds = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_backpressure_seconds_total",
+		Help: "Time that saves and locks waited for the bucket or the export backlog.",
+	})
 
-	feedLagGauge         = newGauge("duplexfs_feed_lag_seconds", "Lag of the feed, from canaries and event ages.")
-	exportLagGauge       = newGauge("duplexfs_export_lag_seconds", "Age of the oldest unexported file operation.")
-	exportOverdueGauge   = newGauge("duplexfs_export_overdue_seconds", "The export lag without stuck keys and the planned delay of repeated exports.")
+	feedLagGauge       = newGauge("duplexfs_feed_lag_seconds", "Lag of the feed, from canaries and event ages.")
+	exportLagGauge     = newGauge("duplexfs_export_lag_seconds", "Age of the oldest unexported file operation.")
+	exportOverdueGauge = newGauge("duplexfs_export_overdue_seconds",
+		"The export lag without stuck keys and the planned delay of repeated exports.")
 	importBacklogGauge   = newGauge("duplexfs_import_backlog_keys", "Keys with unprocessed hints.")
 	exportBacklogGauge   = newGauge("duplexfs_export_backlog_keys", "Keys that file operations have marked for export.")
 	moveBacklogGauge     = newGauge("duplexfs_move_backlog_keys", "Keys that directory moves have marked for export.")
-	moveConcurrencyGauge = newGauge("duplexfs_move_concurrency", "Limit on the keys that directory moves work on at a time. It falls when the store throttles.")
-	throttledRateGauge   = newGauge("duplexfs_throttled_exports_per_second", "Export rate under SlowDown, or 0.")
-	importLagGauge       = newGauge("duplexfs_import_lag_seconds", "The feed lag, or the oldest pending import.")
-	stuckKeyGauge        = newGauge("duplexfs_stuck_keys", "Keys whose import or export keeps failing.")
-	reachableGauge       = newGauge("duplexfs_bucket_reachable", "1 while the gateway has contact with the bucket.")
+	moveConcurrencyGauge = newGauge("duplexfs_move_concurrency",
+		"Limit on the keys that directory moves work on at a time. It falls when the store throttles.")
+	throttledRateGauge = newGauge("duplexfs_throttled_exports_per_second", "Export rate under SlowDown, or 0.")
+	importLagGauge     = newGauge("duplexfs_import_lag_seconds", "The feed lag, or the oldest pending import.")
+	stuckKeyGauge      = newGauge("duplexfs_stuck_keys", "Keys whose import or export keeps failing.")
+	reachableGauge     = newGauge("duplexfs_bucket_reachable", "1 while the gateway has contact with the bucket.")
 )
 
 func newGauge(name, help string) prometheus.Gauge {
@@ -45,9 +54,12 @@ func newGauge(name, help string) prometheus.Gauge {
 
 // GetStatus describes this gateway and the shards that it leads.
 func (s *Service) GetStatus(ctx context.Context) *NodeStatus {
-	report := &NodeStatus{HasFeed: s.bucket.HasFeed(), IsFeedStale: s.health.Feed.IsStale(), IsBucketReachable: s.health.HasBucketContact()}
+	report := &NodeStatus{
+		HasFeed: s.bucket.HasFeed(), IsFeedStale: s.health.Feed.IsStale(), IsBucketReachable: s.health.HasBucketContact(),
+	}
 	report.AreDownloadsFailing, report.AreUploadsFailing = s.health.AreDownloadsFailing(), s.health.AreUploadsFailing()
-	report.AreListingsFailing, report.AreMostRequestsFailing = s.health.AreListingsFailing(), s.health.AreMostRequestsFailing()
+	report.AreListingsFailing, report.AreMostRequestsFailing = s.health.AreListingsFailing(),
+		s.health.AreMostRequestsFailing()
 	downloads, listings := s.bucket.GetFailingReads()
 	report.FailingDownloads, report.FailingListings = FailingReads(downloads), FailingReads(listings)
 	report.CanaryWriteFailure, report.CanaryRemovalFailure = s.health.GetCanaryFailures()
@@ -76,7 +88,8 @@ func (t *term) getStatus(ctx context.Context) (ShardStatus, error) {
 	if err != nil {
 		return report, err
 	}
-	report.ExportBacklog, report.MoveBacklog = statistics.MarkCounts[keytable.ClassOrdinary], statistics.MarkCounts[keytable.ClassMove]
+	report.ExportBacklog = statistics.MarkCounts[keytable.ClassOrdinary]
+	report.MoveBacklog = statistics.MarkCounts[keytable.ClassMove]
 	walks, err := bucketsync.ListWalks.Call(ctx, t.leader, report.Shard, &namespace.DirectoryPage{Limit: maxSampleLength})
 	if err == nil {
 		report.Walks = walks.Walks

@@ -34,7 +34,9 @@ type deletion struct {
 	condition bucket.Condition
 }
 
-func newStore(client *bucket.Client, contentService *content.Service, versions *ownVersions, uploads *uploadMonitor) *store {
+func newStore(
+	client *bucket.Client, contentService *content.Service, versions *ownVersions, uploads *uploadMonitor,
+) *store {
 	s := &store{Client: client, upload: contentService.Upload, ownVersions: versions, uploads: uploads}
 	s.content, s.lastUploadTime = contentService, new(atomic.Int64)
 	s.deletes = workqueue.NewBatcher(deleteBatchDelay, bucket.MaxDeletionCount, s.sendDeletions)
@@ -45,7 +47,8 @@ func newStore(client *bucket.Client, contentService *content.Service, versions *
 func (s store) withPeerCopies(peers *peercopy.Service, isShared func(key string) bool) *store {
 	uploadLocally := s.upload
 	s.upload = func(ctx context.Context, upload *content.Upload) (model.ObjectRef, error) {
-		if capabilities, _ := s.GetCapabilities(); capabilities.CanCopyObjects() && upload.IsSingleCopy() && isShared(upload.Key) {
+		if capabilities, _ := s.GetCapabilities(); capabilities.CanCopyObjects() && upload.IsSingleCopy() &&
+			isShared(upload.Key) {
 			return peers.Copy(ctx, upload)
 		}
 		return uploadLocally(ctx, upload)

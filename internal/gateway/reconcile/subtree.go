@@ -76,7 +76,9 @@ func (s *Service) serveImportPoll(_ context.Context, request *SubtreeRequest) (*
 func (t *term) newSubtreeImport() *engine.SubtreeImport {
 	subtree := t.engine.NewSubtreeImport()
 	if t.service.health.Feed.IsStale() {
-		subtree.RefreshDirectory = func(ctx context.Context, id model.InodeID) error { return t.service.ListDirectory(ctx, id, true) }
+		subtree.RefreshDirectory = func(ctx context.Context, id model.InodeID) error {
+			return t.service.ListDirectory(ctx, id, true)
+		}
 		// Without ordered listings, one without a delimiter is itself a sequence of requests for each directory.
 		capabilities, _ := t.service.bucket.GetCapabilities()
 		subtree.UsesDigests = capabilities.OrderedListings
@@ -85,7 +87,9 @@ func (t *term) newSubtreeImport() *engine.SubtreeImport {
 }
 
 // joinJob returns the import of directory, which it starts if necessary, or nil once ctx has ended.
-func (j *importJobs) joinJob(ctx context.Context, newImport func() *engine.SubtreeImport, directory model.InodeID) *importJob {
+func (j *importJobs) joinJob(
+	ctx context.Context, newImport func() *engine.SubtreeImport, directory model.InodeID,
+) *importJob {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if ctx.Err() != nil {

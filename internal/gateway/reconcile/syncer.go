@@ -23,7 +23,8 @@ func (s *Service) CheckName(ctx context.Context, location model.Location) error 
 	})
 }
 
-// checkAllKeysOfName also finds a name that has changed between a file and a directory, or whose directory has no key left.
+// checkAllKeysOfName also finds a name that has changed between a file and a directory, or whose directory has no key
+// left.
 func (s *Service) checkAllKeysOfName(ctx context.Context, location model.Location) error {
 	entry, err := s.engine.GetSummary(ctx, location)
 	if err == nil {
@@ -34,7 +35,8 @@ func (s *Service) checkAllKeysOfName(ctx context.Context, location model.Locatio
 	} else if engine.IsUnverified(entry) { // The background import reports a key that keeps failing.
 		s.engine.QueueImport(engine.KeyHints{Key: entry.Sync.Source.Key, Hints: engine.Hints{IsForced: true}})
 	}
-	if err != nil || entry == nil || entry.NeedsMetadata || location.Directory == model.RootParent { // The first check of a name covers both kinds.
+	// The first check of a name covers both kinds.
+	if err != nil || entry == nil || entry.NeedsMetadata || location.Directory == model.RootParent {
 		return err
 	}
 	isKeyless, err := s.engine.CheckOtherKeys(ctx, location, entry.Stat.Kind)
@@ -47,7 +49,8 @@ func (s *Service) checkAllKeysOfName(ctx context.Context, location model.Locatio
 	return s.removeIfEmpty(ctx, location.Directory, entry.Stat.Inode)
 }
 
-// CheckResolvedName compares the entry at location with its own key. The caller has just resolved prefix, which may be nil, to the directory.
+// CheckResolvedName compares the entry at location with its own key. The caller has just resolved prefix, which may be
+// nil, to the directory.
 func (s *Service) CheckResolvedName(ctx context.Context, location model.Location, prefix *string) error {
 	return s.nameChecks.Do(ctx, location, func() error {
 		return s.recordCheck(location, func() error { return s.engine.CheckResolvedName(ctx, location, prefix) })
@@ -67,7 +70,9 @@ func (s *Service) ListDirectory(ctx context.Context, directory model.InodeID, re
 		if err := s.engine.DropPrunedSubdirectories(ctx, directory); err != nil {
 			return err
 		}
-		return s.compareDirectory(ctx, directory, &engine.Repair{Engine: s.engine, ImportKeys: s.importKeys, RangeConcurrency: rangeConcurrency})
+		return s.compareDirectory(ctx, directory, &engine.Repair{
+			Engine: s.engine, ImportKeys: s.importKeys, RangeConcurrency: rangeConcurrency,
+		})
 	})
 }
 

@@ -91,7 +91,8 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	t.scanPacer.noteReason() // the previous leader can have had one
 	exportContext, cancelExports := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelExports()
-	transitions, lateOutcomes := newTransitionBatcher(ctx, leader, leader.Shard), newTransitionBatcher(exportContext, s.node, leader.Shard)
+	transitions := newTransitionBatcher(ctx, leader, leader.Shard)
+	lateOutcomes := newTransitionBatcher(exportContext, s.node, leader.Shard)
 	t.engine.Caller, t.transitions = leader, transitions
 	t.engine.PrefetchSuccessor = s.store.content.PrefetchSuccessor
 	t.engine.Term, t.engine.TermStart = leader.Term, clock.Now()
@@ -104,21 +105,26 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 		if transition.Outcome != nil {
 			t.scanPacer.noteReason()
 		}
-		isApplied, err := transitions.AddPaced(transition, interval).Wait(context.Background()) // each batch ends with its context
+		// each batch ends with its context
+		isApplied, err := transitions.AddPaced(transition, interval).Wait(context.Background())
 		if err != nil && transition.Outcome != nil {
 			return lateOutcomes.Add(transition).Wait(context.Background())
 		}
 		return isApplied, err
 	}
-	sources := workqueue.NewBatcher(sourceBatchDelay, transitionBatchLength, func(keys []string) ([]*namespace.ExportSource, error) {
-		return t.engine.ReadMovedSources(ctx, keys)
-	})
+	sources := workqueue.NewBatcher(sourceBatchDelay, transitionBatchLength,
+		func(keys []string) ([]*namespace.ExportSource, error) {
+			return t.engine.ReadMovedSources(ctx, keys)
+		})
 	t.engine.MarkerTimeout = markerTimeout
 	t.engine.ReadMovedSource = func(_ context.Context, key string) (*namespace.ExportSource, error) {
 		return sources.Add(key).Wait(context.Background())
 	}
-	t.scheduler = newScheduler(ctx, exportContext, s.workers, s.config.ExportDelay, &t.engine, func(class keytable.Class) { t.marksPending[class].fire() })
-	t.engine.AdmitWrite, t.engine.Store = t.scheduler.admitWrite, s.store.withPeerCopies(s.peerCopies, t.scheduler.isInLargeMove)
+	t.scheduler = newScheduler(ctx, exportContext, s.workers, s.config.ExportDelay, &t.engine, func(class keytable.Class) {
+		t.marksPending[class].fire()
+	})
+	t.engine.AdmitWrite, t.engine.Store = t.scheduler.admitWrite, s.store.withPeerCopies(s.peerCopies,
+		t.scheduler.isInLargeMove)
 	leader.Subscribe(t.receiveEvent)
 	defer s.terms.AddTerm(leader, t)()
 
@@ -146,14 +152,17 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	t.scheduler.waitForWorkers()
 }
 
-func newTransitionBatcher(ctx context.Context, caller statemachine.Caller, shard statemachine.ShardID) *workqueue.Batcher[keytable.Transition, bool] {
-	return workqueue.NewBatcher(transitionBatchDelay, transitionBatchLength, func(batch []keytable.Transition) ([]bool, error) {
-		results, err := keytable.Apply.Call(ctx, caller, shard, &keytable.TransitionBatch{Transitions: batch})
-		if err != nil {
-			return nil, err
-		}
-		return results.Applied, nil
-	})
+func newTransitionBatcher(
+	ctx context.Context, caller statemachine.Caller, shard statemachine.ShardID,
+) *workqueue.Batcher[keytable.Transition, bool] {
+	return workqueue.NewBatcher(transitionBatchDelay, transitionBatchLength,
+		func(batch []keytable.Transition) ([]bool, error) {
+			results, err := keytable.Apply.Call(ctx, caller, shard, &keytable.TransitionBatch{Transitions: batch})
+			if err != nil {
+				return nil, err
+			}
+			return results.Applied, nil
+		})
 }
 
 func (t *term) receiveEvent(event any) {
@@ -246,8 +255,10 @@ func (t *term) reclaimTombstones(ctx context.Context) error {
 		if time.Duration(statistics.TickCount)*tickInterval < generationInterval {
 			continue
 		}
-		if err := t.engine.RenewUploadTombstones(ctx, t.leader.Shard); status.Is(err, status.PermissionDenied) || status.Is(err, status.Unsupported) {
-			slog.Warn("without s3:ListBucketMultipartUploads, an upload that outlasts an unlink by 20 minutes gets no conflict copy", "error", err)
+		if err := t.engine.RenewUploadTombstones(ctx, t.leader.Shard); status.Is(err, status.PermissionDenied) ||
+			status.Is(err, status.Unsupported) {
+			slog.Warn("without s3:ListBucketMultipartUploads, "+
+				"an upload that outlasts an unlink by 20 minutes gets no conflict copy", "error", err)
 		} else if err != nil {
 			return err
 		}
@@ -266,7 +277,8 @@ func (t *term) reclaimTombstones(ctx context.Context) error {
 
 // countTick proposes keytable.Tick only if the shard has rows to reclaim, so that an idle shard stays idle.
 func (t *term) countTick(ctx context.Context) (*keytable.Statistics, error) {
-	if _, err := keytable.FindExpiringRows.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{}); status.Is(err, status.NotFound) {
+	if _, err := keytable.FindExpiringRows.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{}); status.Is(err,
+		status.NotFound) {
 		return &keytable.Statistics{}, nil
 	}
 	return keytable.Tick.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})

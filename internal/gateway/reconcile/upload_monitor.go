@@ -33,12 +33,15 @@ type uploadMonitor struct {
 func newUploadMonitor(service *Service) *uploadMonitor {
 	return &uploadMonitor{
 		service: service, renamedInodes: otter.Must(&otter.Options[model.InodeID, struct{}]{MaximumSize: 10_000}),
-		abortedKeys: otter.Must(&otter.Options[string, model.FileRef]{MaximumSize: 10_000, ExpiryCalculator: otter.ExpiryWriting[string, model.FileRef](abortedKeyLifetime)}),
+		abortedKeys: otter.Must(&otter.Options[string, model.FileRef]{
+			MaximumSize: 10_000, ExpiryCalculator: otter.ExpiryWriting[string, model.FileRef](abortedKeyLifetime),
+		}),
 	}
 }
 
-// newObsolescenceCheck returns the IsObsolete of upload, which is true if the file at its key has at most half its size. A busy
-// file would never be exported if a newer revision of a similar size, or every removal before its replacement, ended an upload.
+// newObsolescenceCheck returns the IsObsolete of upload, which is true if the file at its key has at most half its
+// size. A busy file would never be exported if a newer revision of a similar size, or every removal before its
+// replacement, ended an upload.
 func (m *uploadMonitor) newObsolescenceCheck(upload *content.Upload) func(context.Context) bool {
 	lastFileTime := clock.Now()
 	return func(ctx context.Context) bool {
@@ -51,7 +54,8 @@ func (m *uploadMonitor) newObsolescenceCheck(upload *content.Upload) func(contex
 			return false
 		}
 		abortedFile, exists := m.abortedKeys.GetIfPresent(upload.Key)
-		isObsolete := !exists || clock.Now()-lastFileTime > maxVacancyDuration || m.isTemporaryName(ctx, upload.File, abortedFile)
+		isObsolete := !exists || clock.Now()-lastFileTime > maxVacancyDuration ||
+			m.isTemporaryName(ctx, upload.File, abortedFile)
 		if isObsolete {
 			abortedFile = upload.File
 		}
@@ -60,8 +64,9 @@ func (m *uploadMonitor) newObsolescenceCheck(upload *content.Upload) func(contex
 	}
 }
 
-// isTemporaryName reports whether the files of a vacant or empty key are exported under other keys: abortedFile, which it had
-// earlier, still has content, or file does and is not the backup of a file that is being written at its former location.
+// isTemporaryName reports whether the files of a vacant or empty key are exported under other keys: abortedFile, which
+// it had earlier, still has content, or file does and is not the backup of a file that is being written at its former
+// location.
 func (m *uploadMonitor) isTemporaryName(ctx context.Context, file, abortedFile model.FileRef) bool {
 	if m.hasContent(ctx, abortedFile) {
 		return true

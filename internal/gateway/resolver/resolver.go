@@ -37,10 +37,11 @@ func New(node *shard.Node) *Resolver {
 	resolver := &Resolver{node: node, cache: dirlease.NewCache(cacheCapacity)}
 	resolver.rounds = dirlease.Rounds{Cache: resolver.cache, GetLeader: resolver.getLeader, Send: resolver.sendRenewals}
 	rpc.Handle(node.Mux(), resolveName, pki.RoleNode, resolver.serveName)
-	rpc.Handle(node.Mux(), mountrpc.RecallDirectory, pki.RoleNode, func(_ context.Context, _ *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
-		resolver.cache.ApplyRecall(recall)
-		return nil, nil
-	})
+	rpc.Handle(node.Mux(), mountrpc.RecallDirectory, pki.RoleNode,
+		func(_ context.Context, _ *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
+			resolver.cache.ApplyRecall(recall)
+			return nil, nil
+		})
 	return resolver
 }
 

@@ -25,13 +25,17 @@ func (r *Resolver) ServeTerm(leader *shard.Leader, leases *dirlease.Table[*rpc.C
 	return r.terms.AddTerm(leader, &term{leader, leases})
 }
 
-func (r *Resolver) serveName(ctx context.Context, conn *rpc.Conn, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
+func (r *Resolver) serveName(
+	ctx context.Context, conn *rpc.Conn, request *protocol.LookupRequest,
+) (*protocol.LookupReply, error) {
 	t, err := r.terms.GetTerm(r.node, request.GetShard())
 	if err != nil {
 		return nil, err
 	}
 	counter := t.directoryLeases.GetCounter()
-	query := &namespace.FileQuery{Origin: namespace.Origin{NamesChecked: true}, File: model.FileRef{Location: request.Location}, IsStat: true}
+	query := &namespace.FileQuery{
+		Origin: namespace.Origin{NamesChecked: true}, File: model.FileRef{Location: request.Location}, IsStat: true,
+	}
 	result, err := namespace.Lookup.Call(ctx, t.leader, request.GetShard(), query)
 	if err != nil && !status.Is(err, status.NotFound) {
 		return nil, err

@@ -54,7 +54,8 @@ func (a *activeRequests) hasOlder(limit time.Duration, isRelevant func(*fuse.InH
 	})
 }
 
-// AwaitPageReads returns once the kernel has the replies to the current cached READ requests of node that overlap [start, end).
+// AwaitPageReads returns once the kernel has the replies to the current cached READ requests of node that overlap
+// [start, end).
 func (d *Device) AwaitPageReads(node, start, end uint64) {
 	const pollInterval = 100 * time.Microsecond
 	callTime := clock.Now()

@@ -36,7 +36,8 @@ func checkCaller(request *buffer) fuse.Status {
 		return fuse.OK
 	}
 	switch header.Opcode {
-	case opcodeSetAttr, opcodeSymlink, opcodeMknod, opcodeMkdir, opcodeUnlink, opcodeRmdir, opcodeRename, opcodeRename2, opcodeLink,
+	case opcodeSetAttr, opcodeSymlink, opcodeMknod, opcodeMkdir, opcodeUnlink, opcodeRmdir, opcodeRename,
+		opcodeRename2, opcodeLink,
 		opcodeOpen, opcodeSetXAttr, opcodeRemoveXAttr, opcodeSetLk, opcodeSetLkw, opcodeCreate, opcodeFallocate:
 	case opcodeWrite:
 		if viewRequest[fuse.WriteIn](request).WriteFlags&fuse.WRITE_CACHE != 0 { // A write-back has no caller.
@@ -46,7 +47,8 @@ func checkCaller(request *buffer) fuse.Status {
 		return fuse.OK
 	}
 	refusalLogging.Do(func() {
-		slog.Warn("a caller outside the mount's PID namespace was refused with EPERM: run the mount in the host's PID namespace", "uid", header.Uid)
+		slog.Warn("a caller outside the mount's PID namespace was refused with EPERM: "+
+			"run the mount in the host's PID namespace", "uid", header.Uid)
 	})
 	return fuse.EPERM
 }

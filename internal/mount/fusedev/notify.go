@@ -35,14 +35,16 @@ func (d *Device) InvalidateRange(node, offset, length uint64) {
 	d.InvalidateRangeDuring(0, node, offset, length)
 }
 
-// InvalidateRangeDuring is InvalidateRange for the cached WRITE whose id is request, and which has locked none of these pages.
+// InvalidateRangeDuring is InvalidateRange for the cached WRITE whose id is request, and which has locked none of these
+// pages.
 func (d *Device) InvalidateRangeDuring(request, node, offset, length uint64) {
 	for d.active.hasStalled(func(header *fuse.InHeader) bool {
 		return header.NodeId == node && header.Unique != request && locksPages(header)
 	}) {
 		time.Sleep(stallPollInterval)
 	}
-	_ = d.sendNotification(fuse.NOTIFY_INVAL_INODE, viewBytes(&fuse.NotifyInvalInodeOut{Ino: node, Off: int64(offset), Length: int64(length)}), nil)
+	_ = d.sendNotification(fuse.NOTIFY_INVAL_INODE,
+		viewBytes(&fuse.NotifyInvalInodeOut{Ino: node, Off: int64(offset), Length: int64(length)}), nil)
 }
 
 // locksPages reports whether a request is a cached READ or WRITE. Only direct ones name their lock owner.
@@ -56,7 +58,8 @@ func locksPages(header *fuse.InHeader) bool {
 // The only notification that changes the size is a store, here of the last byte. Its source is unreadable,
 // so the kernel sets the size and then fails with EFAULT: a real byte could overwrite a program's store.
 func (d *Device) RaiseSize(node, size uint64) {
-	message := encodeNotification(fuse.NOTIFY_STORE_CACHE, viewBytes(&fuse.NotifyStoreOut{Nodeid: node, Offset: size - 1, Size: 1}), []byte{0})
+	message := encodeNotification(fuse.NOTIFY_STORE_CACHE,
+		viewBytes(&fuse.NotifyStoreOut{Nodeid: node, Offset: size - 1, Size: 1}), []byte{0})
 	_ = d.sendMessage(message[:len(message)-1], d.unreadableByte)
 }
 

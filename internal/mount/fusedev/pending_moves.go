@@ -10,8 +10,9 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-// The kernel does not say whether it has moved the entry of a directory. If it could not, it releases the caller's locks, and repeats the
-// system call once. So the caller's next request waits while the mount walks the new path. See journal/bugs/moved-open-directory.md.
+// The kernel does not say whether it has moved the entry of a directory. If it could not, it releases the caller's
+// locks, and repeats the system call once. So the caller's next request waits while the mount walks the new path. See
+// journal/bugs/moved-open-directory.md.
 
 const pendingMoveLifetime = 10 * time.Second
 
@@ -38,7 +39,9 @@ func (d *Device) ExpectMove(node, parent uint64, walkPath func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.byNode == nil {
-		m.byNode, m.latestByParent, m.byThread = map[uint64]*pendingMove{}, map[uint64]*pendingMove{}, map[uint32]*pendingMove{}
+		m.byNode = map[uint64]*pendingMove{}
+		m.latestByParent = map[uint64]*pendingMove{}
+		m.byThread = map[uint32]*pendingMove{}
 	}
 	move := &pendingMove{node: node, parent: parent, walkPath: walkPath}
 	m.byNode[node], m.latestByParent[parent] = move, move
@@ -63,7 +66,8 @@ func (m *pendingMoves) removeMove(move *pendingMove) {
 	}
 }
 
-// recordLookup precedes reply, which answers the LOOKUP with header. The mount's own ESTALE causes the same retry as the kernel's.
+// recordLookup precedes reply, which answers the LOOKUP with header. The mount's own ESTALE causes the same retry as
+// the kernel's.
 func (d *Device) recordLookup(header *fuse.InHeader, reply *buffer) {
 	if d.moves.count.Load() == 0 {
 		return

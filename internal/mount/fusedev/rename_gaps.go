@@ -11,8 +11,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
-// The kernel moves the entry of a directory to another parent only if it gets the mount's rename mutex at once. A program that
-// renames in a loop nearly always holds that. It resolves its next paths before it takes the mutex, so it can be delayed there.
+// The kernel moves the entry of a directory to another parent only if it gets the mount's rename mutex at once. A
+// program that renames in a loop nearly always holds that. It resolves its next paths before it takes the mutex, so it
+// can be delayed there.
 
 const (
 	// renameGap is the time without a rename after which none counts as in progress, and for which one is then delayed.
@@ -21,7 +22,8 @@ const (
 	renameGapPollPeriod = time.Millisecond
 )
 
-// renameGate delays the next LOOKUP or GETATTR of each thread that has renamed between directories since it was closed. See journal/bugs/moved-open-directory.md.
+// renameGate delays the next LOOKUP or GETATTR of each thread that has renamed between directories since it was closed.
+// See journal/bugs/moved-open-directory.md.
 type renameGate struct {
 	mutex             sync.Mutex
 	closeCount        int
@@ -32,7 +34,8 @@ type renameGate struct {
 }
 
 func isRenameBetweenDirectories(header *fuse.InHeader) bool {
-	return (header.Opcode == opcodeRename || header.Opcode == opcodeRename2) && (*fuse.RenameIn)(unsafe.Pointer(header)).Newdir != header.NodeId
+	return (header.Opcode == opcodeRename || header.Opcode == opcodeRename2) &&
+		(*fuse.RenameIn)(unsafe.Pointer(header)).Newdir != header.NodeId
 }
 
 func (g *renameGate) recordRename(thread uint32) (isDelayed bool) {

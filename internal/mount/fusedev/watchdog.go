@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A notification, or a call on the mount's own files, can wait uninterruptibly for a request. If the mount is killed meanwhile,
-// that thread keeps the device open, so the request never fails.
+// A notification, or a call on the mount's own files, can wait uninterruptibly for a request. If the mount is killed
+// meanwhile, that thread keeps the device open, so the request never fails.
 // Only another process can end that. See journal/bugs/killed-during-notification.md.
 
 const (
@@ -30,9 +30,11 @@ const (
 // StartWatchdog starts a process that aborts the connection of d if this process dies and cannot exit. The
 // program must call RunWatchdogIfRequested at its start. stop ends that process.
 func (d *Device) StartWatchdog() (stop func(), err error) {
-	command := exec.Command("/proc/self/exe", watchdogArgument, d.directory, strconv.FormatUint(readMountID(unix.AT_FDCWD, d.directory), 10))
+	command := exec.Command("/proc/self/exe", watchdogArgument, d.directory,
+		strconv.FormatUint(readMountID(unix.AT_FDCWD, d.directory), 10))
 	// The open file stays with this connection, whereas the kernel reuses its number.
-	if abort, err := os.OpenFile(fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", unix.Minor(d.number)), os.O_WRONLY, 0); err == nil {
+	if abort, err := os.OpenFile(fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", unix.Minor(d.number)), os.O_WRONLY,
+		0); err == nil {
 		defer abort.Close()
 		command.Stdout = abort
 	}
@@ -95,7 +97,8 @@ func forceUnmount(directory string, id uint64) {
 	}
 	defer unix.Close(root)
 	if readMountID(root, "") == id {
-		_ = unix.Unmount(fmt.Sprintf("/proc/self/fd/%d", root), unix.MNT_FORCE) // It aborts the connection, and then fails with EBUSY.
+		// It aborts the connection, and then fails with EBUSY.
+		_ = unix.Unmount(fmt.Sprintf("/proc/self/fd/%d", root), unix.MNT_FORCE)
 	}
 }
 

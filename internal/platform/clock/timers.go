@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A timer of the Go runtime wakes an idle process about ten times: the poller rounds its timeout to milliseconds, and the
-// monitor thread polls from the expiry until the timer has run. See journal/decisions/mount-cpu.md.
+// A timer of the Go runtime wakes an idle process about ten times: the poller rounds its timeout to milliseconds, and
+// the monitor thread polls from the expiry until the timer has run. See journal/decisions/mount-cpu.md.
 
 // RemoveTimer is timer.Stop that also spares the process the wake-up, if timer is its earliest.
 func RemoveTimer(timer *time.Timer) (wasActive bool) {
@@ -36,7 +36,8 @@ func Repeat(ctx context.Context, interval time.Duration, run func() (continues b
 	conn, _ := file.SyscallConn()
 	_ = conn.Read(func(descriptor uintptr) (isFinished bool) {
 		var expiryCount uint64
-		_, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expiryCount)), unsafe.Sizeof(expiryCount))
+		_, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expiryCount)),
+			unsafe.Sizeof(expiryCount))
 		return ctx.Err() != nil || errno == 0 && !run()
 	})
 }

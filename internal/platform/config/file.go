@@ -56,7 +56,8 @@ func Load(path string, sections map[string]*pflag.FlagSet) (*File, error) {
 	if err := decoder.Decode(&extra); !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: text follows the first YAML document", file.path)
 	}
-	if file.sections[""], err = file.parseMapping(document.Content[0], slices.Concat(sharedKeys, slices.Sorted(maps.Keys(sections)))); err != nil {
+	if file.sections[""], err = file.parseMapping(document.Content[0],
+		slices.Concat(sharedKeys, slices.Sorted(maps.Keys(sections)))); err != nil {
 		return nil, err
 	}
 	for name, flags := range sections {

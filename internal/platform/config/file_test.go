@@ -33,7 +33,9 @@ func loadSettings(t *testing.T, content string, arguments ...string) (settings, 
 	flags.StringVar(&loaded.zone, "zone", "", "")
 	BytesVar(flags, &loaded.cacheBytes, "cache-size", 1<<20, "")
 	require.NoError(t, flags.Parse(arguments))
-	file, err := Load(path, map[string]*pflag.FlagSet{"gateway": flags, "mount": pflag.NewFlagSet("mount", pflag.ContinueOnError)})
+	file, err := Load(path, map[string]*pflag.FlagSet{
+		"gateway": flags, "mount": pflag.NewFlagSet("mount", pflag.ContinueOnError),
+	})
 	if err == nil {
 		err = file.Apply("gateway", flags)
 	}

@@ -23,16 +23,18 @@ const (
 
 // releaseBallast removes the ballast file if the disk has less free space than that.
 func (f *FS) releaseBallast() {
-	if usage, err := f.GetDiskUsage(f.directory); err == nil && usage.AvailBytes < ballastBytes && os.Remove(filepath.Join(f.directory, ballastName)) == nil {
+	if usage, err := f.GetDiskUsage(f.directory); err == nil && usage.AvailBytes < ballastBytes &&
+		os.Remove(filepath.Join(f.directory, ballastName)) == nil {
 		slog.Warn("the disk is full, so the start uses the space of the ballast file", "directory", f.directory)
 	}
 }
 
-// MaintainBallast allocates the ballast file. On a full disk it first takes back what the start has not used, before the
-// log does, and the rest as soon as the disk has space for it. It returns then, or when ctx ends.
+// MaintainBallast allocates the ballast file. On a full disk it first takes back what the start has not used, before
+// the log does, and the rest as soon as the disk has space for it. It returns then, or when ctx ends.
 func (f *FS) MaintainBallast(ctx context.Context) {
 	if usage, err := f.GetDiskUsage(f.directory); err == nil && usage.AvailBytes > spareStartBytes {
-		_ = f.allocateBallast(min(int64(usage.AvailBytes-spareStartBytes), ballastBytes)) // The next call reports a lasting error.
+		// The next call reports a lasting error.
+		_ = f.allocateBallast(min(int64(usage.AvailBytes-spareStartBytes), ballastBytes))
 	}
 	for CheckReserve(f, f.directory, ballastBytes) != nil {
 		if clock.Sleep(ctx, ballastInterval) != nil {

@@ -115,7 +115,8 @@ func (f *FaultFS) writeBack(path string) {
 }
 
 func (f *FaultFS) checkSpace(path string) error {
-	if faults := f.faults.Load(); faults.Full && (faults.AllocatedSuffix == "" || !strings.HasSuffix(path, faults.AllocatedSuffix)) {
+	if faults := f.faults.Load(); faults.Full &&
+		(faults.AllocatedSuffix == "" || !strings.HasSuffix(path, faults.AllocatedSuffix)) {
 		return &os.PathError{Op: "write", Path: path, Err: syscall.ENOSPC}
 	}
 	return nil
@@ -163,7 +164,9 @@ func (f *FaultFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File,
 }
 
 // OpenReadWrite implements vfs.FS.
-func (f *FaultFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *FaultFS) OpenReadWrite(
+	path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	return f.openWritable(path, func() (vfs.File, error) { return f.FS.OpenReadWrite(path, category, options...) })
 }
 

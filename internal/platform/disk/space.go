@@ -22,8 +22,12 @@ const (
 )
 
 var (
-	freeBytesGauge = promauto.NewGauge(prometheus.GaugeOpts{Name: "duplexfs_disk_free_bytes", Help: "Free space on the disk of the data directory."})
-	fullGauge      = promauto.NewGauge(prometheus.GaugeOpts{Name: "duplexfs_disk_full", Help: "1 while the disk of the data directory refuses writes for lack of space."})
+	freeBytesGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "duplexfs_disk_free_bytes", Help: "Free space on the disk of the data directory.",
+	})
+	fullGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "duplexfs_disk_full", Help: "1 while the disk of the data directory refuses writes for lack of space.",
+	})
 )
 
 // CheckReserve returns syscall.ENOSPC if byteCount more bytes in directory would use the space that
@@ -31,7 +35,8 @@ var (
 func CheckReserve(fs vfs.FS, directory string, byteCount int) error {
 	usage, err := fs.GetDiskUsage(directory)
 	if reserve := min(usage.TotalBytes/10, maxReserveBytes); err == nil && usage.AvailBytes < reserve+uint64(byteCount) {
-		return fmt.Errorf("%s free, %s reserved: %w", humanize.IBytes(usage.AvailBytes), humanize.IBytes(reserve), syscall.ENOSPC)
+		return fmt.Errorf("%s free, %s reserved: %w", humanize.IBytes(usage.AvailBytes), humanize.IBytes(reserve),
+			syscall.ENOSPC)
 	}
 	return nil
 }

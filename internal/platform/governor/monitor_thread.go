@@ -11,7 +11,8 @@ import (
 // is that a processor whose thread blocks is reassigned up to twice monitorSlack later.
 const monitorSlack = 400 * time.Microsecond
 
-// findMonitorThread returns the id of the first thread that the runtime started. The kernel lists threads in that order.
+// findMonitorThread returns the id of the first thread that the runtime started. The kernel lists threads in that
+// order.
 func findMonitorThread() (string, error) {
 	threads, err := os.Open("/proc/self/task")
 	if err != nil {

@@ -69,7 +69,9 @@ func TestCopyKeepsValuesIdentityAndDroppedFields(t *testing.T) {
 	require.NotSame(t, leaf, copiedLeaf)
 	require.Same(t, copied, copiedLeaf.next.Load())
 	require.Equal(t, []int{1, -2}, copied.neighbours[copiedLeaf])
-	require.Equal(t, []any{"root", "own", 100, -1}, []any{copied.name.Value(), copied.cache(), copied.file, copiedLeaf.file})
+	require.Equal(t, []any{"root", "own", 100, -1}, []any{
+		copied.name.Value(), copied.cache(), copied.file, copiedLeaf.file,
+	})
 	require.True(t, copied.data != nil && copiedLeaf.neighbours != nil)
 	require.Equal(t, leaf.data, copiedLeaf.data)
 	require.EqualError(t, copiedLeaf.failure, "save: sentinel")
@@ -113,7 +115,9 @@ func TestOtherBuildReadsFieldsByName(t *testing.T) {
 	require.Equal(t, newer{added: "default", count: 1}, copied)
 	require.ErrorContains(t, copyGraph(t, from, newSchema(newerFields), &older{2, 3}, &copied),
 		"this build has no field objectgraph.newer.removed")
-	require.NoError(t, copyGraph(t, from, newSchema(newerFields+"objectgraph.newer retired removed"), &older{4, 5}, &copied))
+	require.NoError(t,
+		copyGraph(t, from, newSchema(newerFields+"objectgraph.newer retired removed"), &older{4, 5}, &copied))
 	require.Equal(t, newer{added: "default", count: 4}, copied)
-	require.Error(t, copyGraph(t, from, newSchema("objectgraph.changed keep count"), &older{count: 1}, &changed{count: ""}))
+	require.Error(t,
+		copyGraph(t, from, newSchema("objectgraph.changed keep count"), &older{count: 1}, &changed{count: ""}))
 }

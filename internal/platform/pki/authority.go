@@ -21,7 +21,8 @@ const (
 	DefaultValidity = 365 * 24 * time.Hour
 
 	authorityValidity = 10 * DefaultValidity
-	// validityParameter of the identity URI has the validity of a certificate. One without it is backdated by legacyClockSkew.
+	// validityParameter of the identity URI has the validity of a certificate. One without it is backdated by
+	// legacyClockSkew.
 	validityParameter = "validity"
 	legacyClockSkew   = 24 * time.Hour
 	// nodeServerName is in every node certificate and in no other. Clients verify it instead of a
@@ -29,7 +30,8 @@ const (
 	nodeServerName = "node.duplexfs.internal"
 )
 
-// notBefore starts every certificate, so that none is refused because the signer's clock was ahead or the peer's is behind.
+// notBefore starts every certificate, so that none is refused because the signer's clock was ahead or the peer's is
+// behind.
 var notBefore = time.Unix(0, 0)
 
 // Authority signs the certificates of one cluster.
@@ -107,11 +109,15 @@ func (a *Authority) Save(directory string) error {
 	if err != nil {
 		return err
 	}
-	return writeFiles(directory, pemFile{AuthorityKeyFile, keyPEM}, pemFile{AuthorityFile, EncodeCertificate(a.Certificate)})
+	return writeFiles(directory, pemFile{AuthorityKeyFile, keyPEM}, pemFile{
+		AuthorityFile, EncodeCertificate(a.Certificate),
+	})
 }
 
 // SignKey returns a certificate that binds identity to publicKey.
-func (a *Authority) SignKey(identity Identity, publicKey crypto.PublicKey, validity time.Duration) (*x509.Certificate, error) {
+func (a *Authority) SignKey(
+	identity Identity, publicKey crypto.PublicKey, validity time.Duration,
+) (*x509.Certificate, error) {
 	if _, err := ParseRole(identity.Role.String()); err != nil {
 		return nil, err
 	}
@@ -143,7 +149,9 @@ func (a *Authority) IssueBundle(identity Identity, validity time.Duration) (Bund
 		return Bundle{}, err
 	}
 	keyPEM, err := EncodeKey(key)
-	return Bundle{AuthorityPEM: EncodeCertificate(a.Certificate), CertificatePEM: EncodeCertificate(certificate), KeyPEM: keyPEM}, err
+	return Bundle{
+		AuthorityPEM: EncodeCertificate(a.Certificate), CertificatePEM: EncodeCertificate(certificate), KeyPEM: keyPEM,
+	}, err
 }
 
 // IssueDirectory writes a new TLS directory for identity, valid for DefaultValidity.
@@ -155,7 +163,9 @@ func (a *Authority) IssueDirectory(identity Identity, directory string) error {
 	return bundle.Save(directory)
 }
 
-func (a *Authority) signTemplate(template *x509.Certificate, publicKey crypto.PublicKey, validity time.Duration) (*x509.Certificate, error) {
+func (a *Authority) signTemplate(
+	template *x509.Certificate, publicKey crypto.PublicKey, validity time.Duration,
+) (*x509.Certificate, error) {
 	template.NotBefore, template.NotAfter = notBefore, time.Now().Add(validity)
 	der, err := x509.CreateCertificate(rand.Reader, template, a.Certificate, publicKey, a.key)
 	if err != nil {

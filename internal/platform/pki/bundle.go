@@ -39,7 +39,8 @@ func ReadBundle(directory string) (Bundle, error) {
 // Save replaces each file of directory atomically, readable by the owner only. A rotation that
 // keeps the key is therefore atomic as a whole.
 func (b Bundle) Save(directory string) error {
-	return writeFiles(directory, pemFile{AuthorityFile, b.AuthorityPEM}, pemFile{KeyFile, b.KeyPEM}, pemFile{CertificateFile, b.CertificatePEM})
+	return writeFiles(directory, pemFile{AuthorityFile, b.AuthorityPEM}, pemFile{KeyFile, b.KeyPEM},
+		pemFile{CertificateFile, b.CertificatePEM})
 }
 
 type pemFile struct {
@@ -70,7 +71,8 @@ func writeFiles(directory string, files ...pemFile) error {
 
 // writeFile replaces path. Root gives the file to owner, so that a service account can still read it.
 func writeFile(path string, content []byte, owner *unix.Stat_t) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)),
+		renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return err
 	}

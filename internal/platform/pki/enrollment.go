@@ -37,7 +37,9 @@ func NewEnrollmentConfig(authority Fingerprint) *tls.Config {
 					return VerifyNode(state.PeerCertificates[0], authorities)
 				}
 			}
-			return &tls.CertificateVerificationError{Err: errors.New("the token is for another cluster or for a retired certificate authority")}
+			return &tls.CertificateVerificationError{
+				Err: errors.New("the token is for another cluster or for a retired certificate authority"),
+			}
 		},
 	}
 }

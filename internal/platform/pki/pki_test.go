@@ -53,7 +53,8 @@ func TestHandshakeCarriesIdentity(t *testing.T) {
 	authority := newTestAuthority(t)
 	expected := Identity{Role: RoleHost, Name: "h0", Prefix: "claims/süd &x=1/", ReadOnly: true, RootSquash: true}
 	client := issueCredentials(t, authority, expected, time.Hour)
-	actual, err := performHandshake(t, issueCredentials(t, authority, nodeIdentity, time.Hour).ServerConfig(), client.ClientConfig())
+	actual, err := performHandshake(t, issueCredentials(t, authority, nodeIdentity, time.Hour).ServerConfig(),
+		client.ClientConfig())
 	require.NoError(t, err)
 	expected.Serial = client.Certificate().Leaf.SerialNumber.Text(16)
 	expected.Issuer = client.Certificate().Leaf.Issuer.CommonName
@@ -71,8 +72,12 @@ func TestHandshakeRefusesInvalidPeers(t *testing.T) {
 		"no client certificate": {node.ServerConfig(), anonymous},
 		"foreign client":        {node.ServerConfig(), foreign.ClientConfig()},
 		"foreign server":        {foreign.ServerConfig(), node.ClientConfig()},
-		"expired client":        {node.ServerConfig(), issueCredentials(t, authority, nodeIdentity, -time.Minute).ClientConfig()},
-		"host as server":        {issueCredentials(t, authority, Identity{Role: RoleHost}, time.Hour).ServerConfig(), node.ClientConfig()},
+		"expired client": {
+			node.ServerConfig(), issueCredentials(t, authority, nodeIdentity, -time.Minute).ClientConfig(),
+		},
+		"host as server": {
+			issueCredentials(t, authority, Identity{Role: RoleHost}, time.Hour).ServerConfig(), node.ClientConfig(),
+		},
 	} {
 		_, err := performHandshake(t, configs[0], configs[1])
 		require.Error(t, err, name)

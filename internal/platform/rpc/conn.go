@@ -126,12 +126,14 @@ func (c *Conn) IsResponsive() bool { return c.silentTicks.Load() < unresponsiveT
 // IsSuspect reports whether a ping has been unanswered for a probe interval.
 func (c *Conn) IsSuspect() bool { return c.silentTicks.Load() >= suspectTicks && !c.IsClosed() }
 
-// Suspected receives a value at each probe of a suspect connection that is still responsive. It is for the one owner of the connection.
+// Suspected receives a value at each probe of a suspect connection that is still responsive. It is for the one owner of
+// the connection.
 func (c *Conn) Suspected() <-chan struct{} { return c.suspected }
 
 // ConfirmSuspicion makes a suspect connection unresponsive without the rest of the timeout.
 func (c *Conn) ConfirmSuspicion() {
-	if ticks := c.silentTicks.Load(); ticks >= suspectTicks && c.silentTicks.CompareAndSwap(ticks, max(ticks, unresponsiveTicks)) {
+	if ticks := c.silentTicks.Load(); ticks >= suspectTicks &&
+		c.silentTicks.CompareAndSwap(ticks, max(ticks, unresponsiveTicks)) {
 		c.abandonCalls()
 	}
 }
@@ -145,7 +147,8 @@ func (c *Conn) closeWithCause(cause error) {
 	if c.closeError != nil {
 		return
 	}
-	c.closeError = status.Errorf(status.Unavailable, "the connection to %s (%s) is closed: %v", c.identity.Name, c.RemoteAddress(), cause)
+	c.closeError = status.Errorf(status.Unavailable, "the connection to %s (%s) is closed: %v", c.identity.Name,
+		c.RemoteAddress(), cause)
 	c.isClosed.Store(true)
 	close(c.done)
 	c.failCallsLocked(c.closeError)
@@ -366,5 +369,7 @@ func decodeError(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	return &status.Error{Code: max(status.Code(message.Code), status.Internal), Message: message.Message, Detail: message.Detail}
+	return &status.Error{
+		Code: max(status.Code(message.Code), status.Internal), Message: message.Message, Detail: message.Detail,
+	}
 }

@@ -100,7 +100,9 @@ func IsClockRefusal(err error) bool {
 	return status.Is(err, status.PermissionDenied) && status.GetDetail(err) == detailValidityPeriod
 }
 
-func performHandshake(tcpConn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, mux *Mux) (*Conn, error) {
+func performHandshake(
+	tcpConn *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, mux *Mux,
+) (*Conn, error) {
 	raw, err := tcpConn.SyscallConn()
 	if err != nil {
 		return nil, err

@@ -14,7 +14,9 @@ import (
 
 func TestPeerOfAnotherClusterVersionIsRefused(t *testing.T) {
 	f := newFixture(t)
-	for role, kind := range map[pki.Role]frameKind{pki.RoleHost: kindHello, pki.RoleAdmin: kindHello, pki.RoleNode: kindStream} {
+	for role, kind := range map[pki.Role]frameKind{
+		pki.RoleHost: kindHello, pki.RoleAdmin: kindHello, pki.RoleNode: kindStream,
+	} {
 		for _, peerVersion := range []MethodID{1, version.Cluster + 1} {
 			conn, err := tls.Dial("tcp", f.address, f.issueCredentials(role, "peer").ClientConfig())
 			require.NoError(t, err)
@@ -30,7 +32,9 @@ func TestPeerOfAnotherClusterVersionIsRefused(t *testing.T) {
 
 func TestNextClusterVersionConnectsWhileItAcceptsThisOne(t *testing.T) {
 	f := newFixture(t)
-	for oldestVersion, expected := range map[byte]status.Code{version.Cluster: status.OK, version.Cluster + 1: status.Unsupported} {
+	for oldestVersion, expected := range map[byte]status.Code{
+		version.Cluster: status.OK, version.Cluster + 1: status.Unsupported,
+	} {
 		conn, err := tls.Dial("tcp", f.address, f.issueCredentials(pki.RoleHost, "next").ClientConfig())
 		require.NoError(t, err)
 		defer conn.Close()

@@ -52,20 +52,22 @@ func newFixture(t testing.TB) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	f := &fixture{t: t, authority: authority, address: listener.Addr().String()}
-	f.server = &Server{TLS: f.issueCredentials(pki.RoleNode, "server").ServerConfig(), Mux: NewMux(), Authorize: func(pki.Identity) error {
-		if f.isRevoked.Load() {
-			return status.Errorf(status.PermissionDenied, "revoked")
-		}
-		return nil
-	}}
+	f.server = &Server{TLS: f.issueCredentials(pki.RoleNode, "server").ServerConfig(), Mux: NewMux(),
+		Authorize: func(pki.Identity) error {
+			if f.isRevoked.Load() {
+				return status.Errorf(status.PermissionDenied, "revoked")
+			}
+			return nil
+		}}
 	f.server.ServeStream = func(stream *Stream) { _, _ = io.Copy(stream, stream) }
 	Handle(f.server.Mux, echoMethod, pki.RoleNode|pki.RoleHost, serveEcho)
-	Handle(f.server.Mux, blockMethod, pki.RoleHost, func(ctx context.Context, _ *Conn, _ *wire.Empty) (*wire.Empty, error) {
-		f.blockedCount.Add(1)
-		defer f.blockedCount.Add(-1)
-		<-ctx.Done()
-		return nil, ctx.Err()
-	})
+	Handle(f.server.Mux, blockMethod, pki.RoleHost,
+		func(ctx context.Context, _ *Conn, _ *wire.Empty) (*wire.Empty, error) {
+			f.blockedCount.Add(1)
+			defer f.blockedCount.Add(-1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
 	f.server.Mux.ServeInline(echoMethod.ID, blockMethod.ID)
 	var group sync.WaitGroup
 	group.Go(func() { f.server.Serve(t.Context(), listener) })
@@ -116,7 +118,9 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 
 func TestErrorKeepsCodeAndDetail(t *testing.T) {
 	f := newFixture(t)
-	for _, conn := range []*Conn{f.dialServer(pki.RoleHost, "host"), NewLocalConn(f.server.Mux, pki.Identity{Role: pki.RoleNode})} {
+	for _, conn := range []*Conn{
+		f.dialServer(pki.RoleHost, "host"), NewLocalConn(f.server.Mux, pki.Identity{Role: pki.RoleNode}),
+	} {
 		_, err := echoMethod.Call(t.Context(), conn, &errorMessage{Code: uint8(status.NotLeader), Message: "text", Detail: 7})
 		require.Equal(t, &status.Error{Code: status.NotLeader, Message: "text", Detail: 7}, err)
 	}
@@ -125,10 +129,11 @@ func TestErrorKeepsCodeAndDetail(t *testing.T) {
 func TestServerCallsClient(t *testing.T) {
 	f := newFixture(t)
 	relay := NewMethod[errorMessage, errorMessage](9, "test.relay")
-	Handle(f.server.Mux, relay, pki.RoleHost, func(ctx context.Context, conn *Conn, _ *errorMessage) (*errorMessage, error) {
-		conn.probeInterval = time.Minute
-		return echoMethod.Call(ctx, conn, &errorMessage{Message: conn.Identity().Name})
-	})
+	Handle(f.server.Mux, relay, pki.RoleHost,
+		func(ctx context.Context, conn *Conn, _ *errorMessage) (*errorMessage, error) {
+			conn.probeInterval = time.Minute
+			return echoMethod.Call(ctx, conn, &errorMessage{Message: conn.Identity().Name})
+		})
 	conn := f.dialServer(pki.RoleHost, "host")
 	Handle(conn.mux, echoMethod, pki.RoleNode, serveEcho)
 	response, err := relay.Call(t.Context(), conn, &errorMessage{})
@@ -208,7 +213,8 @@ func TestHostOverItsLimitsDoesNotAffectOthers(t *testing.T) {
 	conn := f.dialServer(pki.RoleHost, "greedy")
 	limit := getPeerLimits(pki.RoleHost).callCount
 	for index := range limit {
-		require.NoError(t, conn.sendFrame(frameHeader{kind: kindRequest, method: blockMethod.ID, callID: uint32(1000 + index)}, &wire.Empty{}))
+		require.NoError(t,
+			conn.sendFrame(frameHeader{kind: kindRequest, method: blockMethod.ID, callID: uint32(1000 + index)}, &wire.Empty{}))
 	}
 	f.waitForBlockedCount(limit)
 	_, err := echoMethod.Call(t.Context(), f.dialServer(pki.RoleHost, "greedy"), &errorMessage{})
@@ -230,7 +236,9 @@ func TestConcurrencyLimitIsPerHost(t *testing.T) {
 	for index, name := range []string{"first", "first", "second"} {
 		conns = append(conns, f.dialServer(pki.RoleHost, name))
 		for callID := range uint32(5) {
-			require.NoError(t, conns[index].sendFrame(frameHeader{kind: kindRequest, method: blockMethod.ID, callID: 1000 + callID}, &wire.Empty{}))
+			require.NoError(t, conns[index].sendFrame(frameHeader{
+				kind: kindRequest, method: blockMethod.ID, callID: 1000 + callID,
+			}, &wire.Empty{}))
 		}
 		_, err := echoMethod.Call(t.Context(), conns[index], &errorMessage{})
 		require.NoError(t, err, "the reply shows that the server has read the earlier requests")
@@ -276,14 +284,15 @@ func FuzzFrameDecoding(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 7, 2, 0, 0, 1, 0, 0, 0, 1, 0x92, 1, 0xdd, 0xff, 0xff, 0xff, 0xff})
 	conn := &Conn{limits: getPeerLimits(pki.RoleHost)}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		reader := frameReader{source: bytes.NewReader(input), maxBytes: 1 << 16, dispatch: func(header frameHeader, payload []byte) error {
-			require.Len(t, payload, header.length)
-			require.NotEqual(t, status.OK, status.GetCode(decodeError(payload)))
-			var decoded statemachine.Delivery
-			_ = conn.decodePayload(payload, &decoded)
-			require.LessOrEqual(t, cap(decoded.Envelopes), len(payload))
-			return nil
-		}}
+		reader := frameReader{source: bytes.NewReader(input), maxBytes: 1 << 16,
+			dispatch: func(header frameHeader, payload []byte) error {
+				require.Len(t, payload, header.length)
+				require.NotEqual(t, status.OK, status.GetCode(decodeError(payload)))
+				var decoded statemachine.Delivery
+				_ = conn.decodePayload(payload, &decoded)
+				require.LessOrEqual(t, cap(decoded.Envelopes), len(payload))
+				return nil
+			}}
 		require.Error(t, reader.readAvailable())
 	})
 }
@@ -292,7 +301,9 @@ func TestClockOutsideCertificateValidityIsRecognized(t *testing.T) {
 	f := newFixture(t)
 	config := f.issueCredentials(pki.RoleHost, "host").ClientConfig()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: x509.NewCertPool(), CurrentTime: time.Unix(-3600, 0)})
+		_, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{
+			Roots: x509.NewCertPool(), CurrentTime: time.Unix(-3600, 0),
+		})
 		return &tls.CertificateVerificationError{Err: err}
 	}
 	_, err := DialConfig(t.Context(), f.address, config, pki.RoleHost, NewMux())

@@ -43,7 +43,9 @@ func LeavePoller(ctx context.Context) {
 }
 
 // handlers runs the calls of all connections. The limits of each peer bound their number.
-var handlers = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkers, func(request *servedRequest) { request.conn.serveRequest(request) })
+var handlers = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkers, func(request *servedRequest) {
+	request.conn.serveRequest(request)
+})
 
 // admitRequest returns the request to serve, or nil after refusing the call of a peer that is over its limits.
 func (c *Conn) admitRequest(header frameHeader, payload []byte) (*servedRequest, error) {

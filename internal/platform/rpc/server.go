@@ -66,7 +66,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 			defer tcpConn.Close()
 			defer context.AfterFunc(ctx, func() { tcpConn.Close() })()
 			if err := s.serveConn(ctx, tcpConn.(*net.TCPConn)); err != nil && ctx.Err() == nil {
-				s.refusalLog.Do(func() { slog.Warn("refused a connection", "address", tcpConn.RemoteAddr().String(), "error", err) })
+				s.refusalLog.Do(func() {
+					slog.Warn("refused a connection", "address", tcpConn.RemoteAddr().String(), "error", err)
+				})
 			}
 		})
 	}
@@ -85,7 +87,8 @@ func (s *Server) Reauthorize() {
 
 func (s *Server) authorizeConn(conn *Conn) error {
 	if certificate := conn.Certificate(); certificate != nil && time.Now().After(certificate.NotAfter) {
-		return status.Errorf(status.PermissionDenied, "certificate %s expired at %s", conn.identity.Serial, certificate.NotAfter)
+		return status.Errorf(status.PermissionDenied, "certificate %s expired at %s", conn.identity.Serial,
+			certificate.NotAfter)
 	}
 	if s.Authorize == nil {
 		return nil
@@ -176,7 +179,8 @@ func (s *Server) acceptHandshake(tcpConn *net.TCPConn) (*Conn, error) {
 		s.mutex.Unlock()
 	}()
 	if count > maxHandshakesPerAddress {
-		return nil, status.Errorf(status.Overloaded, "%s has more than %d handshakes in progress", address, maxHandshakesPerAddress)
+		return nil, status.Errorf(status.Overloaded, "%s has more than %d handshakes in progress", address,
+			maxHandshakesPerAddress)
 	}
 	conn, err := performHandshake(tcpConn, tls.Server, s.TLS, s.Mux)
 	if err == nil && conn.identity.Role == pki.RoleAnonymous {
@@ -194,7 +198,8 @@ func (s *Server) addConn(conn *Conn, peer Peer) error {
 	if conn.identity.Role&limitedRoles != 0 {
 		conn.account = cmp.Or(s.hostAccounts[conn.identity.Name], conn.account)
 		if conn.account.connCount >= MaxConnectionsPerHost {
-			return status.Errorf(status.Overloaded, "host %s already has %d connections to this node", conn.identity.Name, MaxConnectionsPerHost)
+			return status.Errorf(status.Overloaded, "host %s already has %d connections to this node", conn.identity.Name,
+				MaxConnectionsPerHost)
 		}
 		conn.account.connCount++
 		s.hostAccounts[conn.identity.Name] = conn.account

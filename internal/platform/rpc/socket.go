@@ -166,7 +166,8 @@ func (s *socket) writeAll(data []byte) error {
 // scheduler, which would otherwise wake its monitor thread in an idle process.
 func transferNonblocking(trap, descriptor uintptr, data []byte) (int, syscall.Errno) {
 	for {
-		count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+		count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))),
+			uintptr(len(data)))
 		if errno == 0 {
 			return int(count), 0
 		}

@@ -16,7 +16,8 @@ const (
 	tlsOverheadBytes = 512
 )
 
-var errSendQueueFull = status.Errorf(status.Overloaded, "the send queue of the connection exceeds %d bytes", maxQueuedBytes)
+var errSendQueueFull = status.Errorf(status.Overloaded, "the send queue of the connection exceeds %d bytes",
+	maxQueuedBytes)
 
 // frameWriter sends frames in order. A sender that finds it idle writes from its own goroutine;
 // frames that arrive meanwhile share the next system call.

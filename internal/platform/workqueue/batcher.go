@@ -46,7 +46,9 @@ type Future[Result any] struct {
 }
 
 // NewBatcher returns a batcher. flush runs concurrently with itself, and returns one result per item.
-func NewBatcher[Item, Result any](delay time.Duration, maxLength int, flush func([]Item) ([]Result, error)) *Batcher[Item, Result] {
+func NewBatcher[Item, Result any](
+	delay time.Duration, maxLength int, flush func([]Item) ([]Result, error),
+) *Batcher[Item, Result] {
 	return &Batcher[Item, Result]{delay: delay, maxLength: maxLength, flush: flush}
 }
 

@@ -32,7 +32,9 @@ func (c *Coalescer[Key]) Do(ctx context.Context, key Key, run func() error) erro
 }
 
 // Do is Coalescer.Do. run receives the result of the call that it had to wait for, or the zero value.
-func (c *ResultCoalescer[Key, Result]) Do(ctx context.Context, key Key, run func(previous Result) (Result, error)) (result Result, err error) {
+func (c *ResultCoalescer[Key, Result]) Do(
+	ctx context.Context, key Key, run func(previous Result) (Result, error),
+) (result Result, err error) {
 	var previous Result
 	for isShareable := false; ; isShareable = true {
 		current, isOwner := c.joinCall(key)

@@ -95,14 +95,18 @@ func (b *Backend) loadSplit(ctx context.Context, name *objects.Name) error {
 	if _, isLoaded := b.splits.GetIfPresent(key); isLoaded {
 		return nil
 	}
-	directory, err := callShard(ctx, b.caller, objects.GetDirectory.Operation, objects.GetHomeShard(name.Key, len(b.queues)), name)
+	directory, err := callShard(ctx, b.caller, objects.GetDirectory.Operation,
+		objects.GetHomeShard(name.Key, len(b.queues)), name)
 	if err == nil {
 		b.splits.Set(key, directory)
 	}
 	return err
 }
 
-func callShard[Request, Response any](ctx context.Context, caller statemachine.Caller, operation statemachine.Operation[Request, Response], shard statemachine.ShardID, request *Request) (*Response, error) {
+func callShard[Request, Response any](
+	ctx context.Context, caller statemachine.Caller, operation statemachine.Operation[Request, Response],
+	shard statemachine.ShardID, request *Request,
+) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return operation.Call(ctx, caller, shard, request)

@@ -106,7 +106,8 @@ func (c *Catalog) WaitForRevision(ctx context.Context, revision uint64) error {
 }
 
 func (c *Catalog) fetchSettings(ctx context.Context, minimumRevision uint64) (*Settings, error) {
-	stored, err := callShard(ctx, c.caller, objects.WaitForCatalog.Operation, objects.CatalogShard, &objects.Catalog{Revision: minimumRevision})
+	stored, err := callShard(ctx, c.caller, objects.WaitForCatalog.Operation, objects.CatalogShard,
+		&objects.Catalog{Revision: minimumRevision})
 	if err != nil {
 		return nil, fmt.Errorf("read the bucket catalog: %w", err)
 	}

@@ -81,7 +81,9 @@ func (p *Payload) convertReadError(err error) error {
 
 // WriteContent reads payload and returns the Content for a mutation of name, which must follow
 // within chunkref.PinInterval.
-func (b *Backend) WriteContent(ctx context.Context, name *objects.Name, payload *Payload) (content objects.Content, err error) {
+func (b *Backend) WriteContent(
+	ctx context.Context, name *objects.Name, payload *Payload,
+) (content objects.Content, err error) {
 	if !payload.isInline() {
 		content.Extents, err = b.writeChunks(ctx, name, payload)
 	} else {
@@ -184,7 +186,9 @@ func (b *Backend) PinExtents(ctx context.Context, extents []objects.Extent) erro
 func SliceExtents(extents []objects.Extent, offset, length int64) (slice []objects.Extent) {
 	for _, extent := range extents {
 		if start, end := max(offset, 0), min(offset+length, int64(extent.Length)); start < end {
-			slice = append(slice, objects.Extent{Chunk: extent.Chunk, Offset: extent.Offset + uint32(start), Length: uint32(end - start)})
+			slice = append(slice, objects.Extent{
+				Chunk: extent.Chunk, Offset: extent.Offset + uint32(start), Length: uint32(end - start),
+			})
 		}
 		offset -= int64(extent.Length)
 	}
@@ -193,10 +197,13 @@ func SliceExtents(extents []objects.Extent, offset, length int64) (slice []objec
 
 // ReadContent writes length bytes of version, from offset, to writer. version comes from a
 // GetRequest with WithBody.
-func (b *Backend) ReadContent(ctx context.Context, writer io.Writer, version *objects.Version, offset, length int64) error {
+func (b *Backend) ReadContent(
+	ctx context.Context, writer io.Writer, version *objects.Version, offset, length int64,
+) error {
 	content := version.Content
 	if generated := content.Generated; generated != nil {
-		_, err := writer.Write(simdata.NewBaseRange(generated.Index, generated.Fingerprint, int(version.Summary.Size), int(offset), int(length)))
+		_, err := writer.Write(simdata.NewBaseRange(generated.Index, generated.Fingerprint, int(version.Summary.Size),
+			int(offset), int(length)))
 		return err
 	}
 	if len(content.Extents) == 0 {

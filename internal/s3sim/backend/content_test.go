@@ -48,10 +48,11 @@ func (c *repeatingCaller) countReferences() (total int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.DeliverAll()
-	chunkref.Scan(&statemachine.View{Reader: c.States[1], Shard: 1}, chunkref.ID{}, func(_ chunkref.Ref, usage chunkref.Usage) bool {
-		total += usage.ReferenceCount
-		return true
-	})
+	chunkref.Scan(&statemachine.View{Reader: c.States[1], Shard: 1}, chunkref.ID{},
+		func(_ chunkref.Ref, usage chunkref.Usage) bool {
+			total += usage.ReferenceCount
+			return true
+		})
 	return total
 }
 
@@ -69,7 +70,8 @@ func newBodyPut(index int) objects.Mutation {
 func assertBody(t *testing.T, backend *Backend, index int) {
 	version, err := backend.GetVersion(t.Context(), &objects.GetRequest{Name: newBodyPut(index).Name, WithBody: true})
 	var body bytes.Buffer
-	if assert.NoError(t, err) && assert.NoError(t, backend.ReadContent(t.Context(), &body, version, 0, version.Summary.Size)) {
+	if assert.NoError(t, err) &&
+		assert.NoError(t, backend.ReadContent(t.Context(), &body, version, 0, version.Summary.Size)) {
 		assert.Equal(t, makeBody(index), body.Bytes())
 	}
 }
@@ -82,7 +84,9 @@ func TestPackIsReferencedUntilItsLastObjectIsDeleted(t *testing.T) {
 		var round []*submission
 		for index := range 20 {
 			put := newBodyPut(index)
-			round = append(round, &submission{shard: backend.getShard(&put.Name), mutations: []objects.Mutation{put}, done: make(chan struct{})})
+			round = append(round, &submission{
+				shard: backend.getShard(&put.Name), mutations: []objects.Mutation{put}, done: make(chan struct{}),
+			})
 		}
 		backend.packBodies(t.Context(), round)
 		backend.distributeRound(round)
@@ -91,7 +95,9 @@ func TestPackIsReferencedUntilItsLastObjectIsDeleted(t *testing.T) {
 			<-pending.done
 			require.Equal(t, writeError == nil, caller.countReferences() > 0)
 			assertBody(t, backend, index)
-			_, err := backend.Mutate(t.Context(), objects.Mutation{Action: objects.Delete, Name: newBodyPut(index).Name, Selector: pending.results[0].Summary.GetSelector()})
+			_, err := backend.Mutate(t.Context(), objects.Mutation{
+				Action: objects.Delete, Name: newBodyPut(index).Name, Selector: pending.results[0].Summary.GetSelector(),
+			})
 			require.NoError(t, err)
 		}
 		require.Zero(t, caller.countReferences())
@@ -143,14 +149,18 @@ func TestWriteContentRefusesInvalidBodies(t *testing.T) {
 		body := simdata.NewDocument(simdata.Header{}, size+1)
 		digest := md5.New()
 		write := func(reader io.Reader) error {
-			_, err := backend.WriteContent(t.Context(), &objects.Name{Key: "key"}, &Payload{Reader: reader, Size: int64(size), Hashes: []hash.Hash{digest}})
+			_, err := backend.WriteContent(t.Context(), &objects.Name{Key: "key"}, &Payload{
+				Reader: reader, Size: int64(size), Hashes: []hash.Hash{digest},
+			})
 			return err
 		}
 		require.NoError(t, write(bytes.NewReader(body[:size])))
 		require.Equal(t, md5.Sum(body[:size]), [md5.Size]byte(digest.Sum(nil)))
 		require.True(t, s3error.Is(write(bytes.NewReader(body)), s3error.IncompleteBody))
 		require.True(t, s3error.Is(write(bytes.NewReader(body[:size-1])), s3error.IncompleteBody))
-		require.ErrorIs(t, write(iotest.DataErrReader(io.MultiReader(bytes.NewReader(body[:size]), iotest.ErrReader(verificationError)))), verificationError)
+		require.ErrorIs(t,
+			write(iotest.DataErrReader(io.MultiReader(bytes.NewReader(body[:size]), iotest.ErrReader(verificationError)))),
+			verificationError)
 	}
 	require.True(t, backend.buffers.TryAcquire(maxUploadBufferBytes))
 }

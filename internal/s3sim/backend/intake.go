@@ -44,7 +44,9 @@ type intake[Request any] struct {
 }
 
 func newIntake[Request any](maxDelay time.Duration) *intake[Request] {
-	return &intake[Request]{maxDelay: maxDelay, nonEmpty: make(chan time.Duration, 1), full: make(chan struct{}, 1), windowStart: time.Now()}
+	return &intake[Request]{
+		maxDelay: maxDelay, nonEmpty: make(chan time.Duration, 1), full: make(chan struct{}, 1), windowStart: time.Now(),
+	}
 }
 
 func (i *intake[Request]) recordArrivalLocked() {

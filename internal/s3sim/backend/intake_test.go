@@ -9,7 +9,9 @@ import (
 )
 
 func TestRoundWaitsOnlyWhileRequestsArrive(t *testing.T) {
-	for requestCount, expectedWait := range map[int]time.Duration{1: quietInterval, 3: 2 * quietInterval, 100: maxWriteDelay} {
+	for requestCount, expectedWait := range map[int]time.Duration{
+		1: quietInterval, 3: 2 * quietInterval, 100: maxWriteDelay,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			writes, start := newIntake[int](maxWriteDelay), time.Now()
 			var wait time.Duration

@@ -50,14 +50,17 @@ func (q *ListQuery) getStarts() (shardStart, baseStart string) {
 
 // List returns a page of entries, and whether more follow. The page reflects every write that was
 // acknowledged before the call.
-func (b *Backend) List(ctx context.Context, bucket *Bucket, query ListQuery) (entries []objects.ListEntry, isTruncated bool, err error) {
+func (b *Backend) List(
+	ctx context.Context, bucket *Bucket, query ListQuery,
+) (entries []objects.ListEntry, isTruncated bool, err error) {
 	if query.Limit == 0 || strings.ContainsRune(query.Prefix, 0) {
 		return nil, false, nil
 	}
 	query.AfterKey, _, _ = strings.Cut(query.AfterKey, "\x00")
 	shardStart, baseStart := query.getStarts()
 	stored, err := b.openCursors(ctx, objects.ListRequest{
-		Bucket: bucket.ID, Listing: query.Listing, Prefix: query.Prefix, Delimiter: query.Delimiter, Start: shardStart, Limit: query.Limit + 1,
+		Bucket: bucket.ID, Listing: query.Listing, Prefix: query.Prefix, Delimiter: query.Delimiter, Start: shardStart,
+		Limit: query.Limit + 1,
 	})
 	if err != nil {
 		return nil, false, err
@@ -116,7 +119,8 @@ func (c *baseCursor) advance() {
 	}
 	key := c.bucket.Base.GetKey(c.index)
 	if prefix := c.query.getCommonPrefix(key); prefix != "" {
-		c.entry, c.count = objects.ListEntry{Key: prefix, IsPrefix: true}, c.bucket.Base.CountBefore(prefix+afterAllKeys)-c.index
+		c.entry, c.count = objects.ListEntry{Key: prefix, IsPrefix: true},
+			c.bucket.Base.CountBefore(prefix+afterAllKeys)-c.index
 	} else {
 		c.entry, c.count = objects.ListEntry{Key: key, Summary: c.bucket.getBaseSummary(c.index)}, 1
 	}

@@ -28,7 +28,9 @@ type repeatingCaller struct {
 	callCounts map[statemachine.ShardID]int
 }
 
-func (c *repeatingCaller) Call(ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
+func (c *repeatingCaller) Call(
+	ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message,
+) (wire.Message, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.callCounts[shard]++
@@ -40,7 +42,9 @@ func newCaller() *repeatingCaller {
 	registry := statemachine.NewRegistry()
 	objects.Register(registry)
 	chunkref.Register(registry)
-	return &repeatingCaller{Simulator: statemachine.NewSimulator(registry, shardCount), callCounts: map[statemachine.ShardID]int{}}
+	return &repeatingCaller{
+		Simulator: statemachine.NewSimulator(registry, shardCount), callCounts: map[statemachine.ShardID]int{},
+	}
 }
 
 type testContext interface {
@@ -109,7 +113,8 @@ func TestReadsAndListingsMatchModel(t *testing.T) {
 			model[bucket.Base.GetKey(index)] = []objects.Summary{bucket.getBaseSummary(index)}
 		}
 		lastClaim := objects.GetDirectoryName(bucket.Base.GetKey(11))
-		keys := rapid.OneOf(rapid.StringMatching(`[ab/]{1,4}`), rapid.SampledFrom([]string{lastClaim + "d0.pdf", lastClaim + "d1.pdf", lastClaim + "a/b"}))
+		keys := rapid.OneOf(rapid.StringMatching(`[ab/]{1,4}`),
+			rapid.SampledFrom([]string{lastClaim + "d0.pdf", lastClaim + "d1.pdf", lastClaim + "a/b"}))
 
 		t.Repeat(map[string]func(*rapid.T){
 			"write": func(t *rapid.T) {
@@ -129,7 +134,9 @@ func TestReadsAndListingsMatchModel(t *testing.T) {
 					t.Skip("the key has no version")
 				}
 				version := rapid.SampledFrom(model[key]).Draw(t, "version")
-				_, err := writer.Mutate(t.Context(), objects.Mutation{Action: objects.Delete, Name: bucket.GetName(key), Selector: version.GetSelector()})
+				_, err := writer.Mutate(t.Context(), objects.Mutation{
+					Action: objects.Delete, Name: bucket.GetName(key), Selector: version.GetSelector(),
+				})
 				require.NoError(t, err)
 				model.removeVersion(key, version.GetSelector())
 			},
@@ -148,7 +155,9 @@ func TestReadsAndListingsMatchModel(t *testing.T) {
 				require.Equal(t, len(model[key]) > 0, current != nil)
 				for _, expected := range model[key] {
 					require.Equal(t, model[key][0], current.Summary)
-					version, err := reader.GetVersion(t.Context(), &objects.GetRequest{Name: bucket.GetName(key), Selector: expected.GetSelector()})
+					version, err := reader.GetVersion(t.Context(), &objects.GetRequest{
+						Name: bucket.GetName(key), Selector: expected.GetSelector(),
+					})
 					require.NoError(t, err)
 					require.Equal(t, expected, version.Summary)
 				}

@@ -127,7 +127,9 @@ func (b *Backend) distributeRound(round []*submission) {
 }
 
 // runSession sends one batch at a time to shard. The session that holds collecting fills its batch.
-func (b *Backend) runSession(ctx context.Context, shard statemachine.ShardID, queue <-chan []*submission, collecting *sync.Mutex) {
+func (b *Backend) runSession(
+	ctx context.Context, shard statemachine.ShardID, queue <-chan []*submission, collecting *sync.Mutex,
+) {
 	session := rand.Uint64()
 	for sequence := uint64(1); ; sequence++ {
 		collecting.Lock()
@@ -136,7 +138,9 @@ func (b *Backend) runSession(ctx context.Context, shard statemachine.ShardID, qu
 		if len(submissions) == 0 {
 			return
 		}
-		batch := &objects.Batch{Session: session, Sequence: sequence, Mutations: make([]objects.Mutation, 0, len(submissions))}
+		batch := &objects.Batch{
+			Session: session, Sequence: sequence, Mutations: make([]objects.Mutation, 0, len(submissions)),
+		}
 		for _, pending := range submissions {
 			batch.Mutations = append(batch.Mutations, pending.mutations...)
 		}

@@ -30,8 +30,12 @@ var nvmeTable = crc64.MakeTable(nvmePolynomial)
 // Algorithms lists the supported algorithms.
 var Algorithms = []*Algorithm{
 	{"CRC32", "X-Amz-Checksum-Crc32", crc32.Size, func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE},
-	{"CRC32C", "X-Amz-Checksum-Crc32c", crc32.Size, func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }, crc32.Castagnoli},
-	{"CRC64NVME", "X-Amz-Checksum-Crc64nvme", crc64.Size, func() hash.Hash { return crc64.New(nvmeTable) }, nvmePolynomial},
+	{"CRC32C", "X-Amz-Checksum-Crc32c", crc32.Size, func() hash.Hash {
+		return crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	}, crc32.Castagnoli},
+	{"CRC64NVME", "X-Amz-Checksum-Crc64nvme", crc64.Size, func() hash.Hash {
+		return crc64.New(nvmeTable)
+	}, nvmePolynomial},
 	{"SHA1", "X-Amz-Checksum-Sha1", sha1.Size, sha1.New, 0},
 	{"SHA256", "X-Amz-Checksum-Sha256", sha256.Size, sha256.New, 0},
 }

@@ -95,7 +95,8 @@ func (c *Client) call(ctx context.Context, method, path string, body []byte, res
 	payloadHash := hex.EncodeToString(digest[:])
 	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
 	credentials := aws.Credentials{AccessKeyID: c.Root.AccessKey, SecretAccessKey: c.Root.SecretKey}
-	if err := v4.NewSigner().SignHTTP(ctx, credentials, request, payloadHash, string(S3), c.Region, time.Now()); err != nil {
+	if err := v4.NewSigner().SignHTTP(ctx, credentials, request, payloadHash, string(S3), c.Region,
+		time.Now()); err != nil {
 		return fmt.Errorf("sign %s %s: %w", method, path, err)
 	}
 	response, err := http.DefaultClient.Do(request)

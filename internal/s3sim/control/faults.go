@@ -54,15 +54,17 @@ type Action string
 
 // The actions.
 const (
-	Fail       Action = "fail"       // 500 InternalError; not applied. A copy or multipart completion gets status 200 with the error in its body.
+	// 500 InternalError; not applied. A copy or multipart completion gets status 200 with the error in its body.
+	Fail       Action = "fail"
 	Throttle   Action = "throttle"   // 503 SlowDown; not applied
 	Deny       Action = "deny"       // 403 AccessDenied; not applied
 	Conflict   Action = "conflict"   // 409 ConditionalRequestConflict for a conditional write; not applied
 	Disconnect Action = "disconnect" // the connection is closed; not applied
 	Blackhole  Action = "blackhole"  // no reply until the rule is removed, then as Disconnect: a partition
 	LoseReply  Action = "lose-reply" // applied, then the connection is closed
-	Delay      Action = "delay"      // received and authenticated, then applied after Rule.Delay, even if the client has disconnected
-	Hold       Action = "hold"       // as Delay, until the rule is removed
+	// received and authenticated, then applied after Rule.Delay, even if the client has disconnected
+	Delay Action = "delay"
+	Hold  Action = "hold" // as Delay, until the rule is removed
 )
 
 var actions = []Action{Fail, Throttle, Deny, Conflict, Disconnect, Blackhole, LoseReply, Delay, Hold}
@@ -110,7 +112,9 @@ func GetProfile(name string) (Faults, error) {
 // Validate returns an error that names the first field that is out of range.
 func (f *Faults) Validate() error {
 	probabilities := map[string]float64{"feed.duplicate_rate": f.Feed.DuplicateRate, "feed.loss_rate": f.Feed.LossRate}
-	durations := map[string]time.Duration{"latency": f.Latency, "feed.min_delay": f.Feed.MinDelay, "feed.max_delay": f.Feed.MaxDelay}
+	durations := map[string]time.Duration{
+		"latency": f.Latency, "feed.min_delay": f.Feed.MinDelay, "feed.max_delay": f.Feed.MaxDelay,
+	}
 	for index, rule := range f.Rules {
 		if !slices.Contains(actions, rule.Action) {
 			return fmt.Errorf("rules[%d].action is %q, expected one of %v", index, rule.Action, actions)

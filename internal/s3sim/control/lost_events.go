@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// LostEventLog is the path of a file with the quoted key of each event that FeedFaults.LossRate has dropped, one per line.
-// Nodes on one machine can share it, so it outlasts the loss of a node.
+// LostEventLog is the path of a file with the quoted key of each event that FeedFaults.LossRate has dropped, one per
+// line. Nodes on one machine can share it, so it outlasts the loss of a node.
 type LostEventLog string
 
 // AppendKey does nothing if l is empty.

@@ -126,7 +126,9 @@ func (i *Injector) applyRule(ctx context.Context, rule *control.Rule, request *R
 }
 
 func (i *Injector) waitForRemoval(ctx context.Context, rule *control.Rule, request *Request) error {
-	for slices.ContainsFunc(i.GetFaults().Rules, func(other control.Rule) bool { return reflect.DeepEqual(&other, rule) }) {
+	for slices.ContainsFunc(i.GetFaults().Rules, func(other control.Rule) bool {
+		return reflect.DeepEqual(&other, rule)
+	}) {
 		if rule.Action == control.Blackhole && request.Response.IsDisconnected() {
 			break
 		}

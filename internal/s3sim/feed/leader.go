@@ -37,28 +37,31 @@ func (s *Service) getTerm(id statemachine.ShardID) (*term, error) { return s.ter
 func (s *Service) registerHandlers() {
 	mux := s.node.Mux()
 	rpc.Handle(mux, waitMethod, pki.RoleNode, s.serveWait)
-	rpc.Handle(mux, receiveMethod, pki.RoleNode, func(_ context.Context, _ *rpc.Conn, request *receiveRequest) (*receiveResponse, error) {
-		current, err := s.getTerm(request.Shard)
-		if err != nil {
+	rpc.Handle(mux, receiveMethod, pki.RoleNode,
+		func(_ context.Context, _ *rpc.Conn, request *receiveRequest) (*receiveResponse, error) {
+			current, err := s.getTerm(request.Shard)
+			if err != nil {
+				return nil, err
+			}
+			return current.receiveMessages(request), nil
+		})
+	rpc.Handle(mux, updateMethod, pki.RoleNode,
+		func(_ context.Context, _ *rpc.Conn, request *updateRequest) (*wire.Empty, error) {
+			current, err := s.getTerm(request.Shard)
+			if err == nil {
+				current.applyUpdates(request.Updates)
+			}
 			return nil, err
-		}
-		return current.receiveMessages(request), nil
-	})
-	rpc.Handle(mux, updateMethod, pki.RoleNode, func(_ context.Context, _ *rpc.Conn, request *updateRequest) (*wire.Empty, error) {
-		current, err := s.getTerm(request.Shard)
-		if err == nil {
-			current.applyUpdates(request.Updates)
-		}
-		return nil, err
-	})
-	rpc.Handle(mux, countMethod, pki.RoleNode, func(ctx context.Context, _ *rpc.Conn, request *shardRequest) (*eventCount, error) {
-		leader, err := s.node.GetLeader(request.Shard)
-		if err != nil {
-			return nil, err
-		}
-		response := &eventCount{}
-		return response, leader.Read(ctx, func(view *statemachine.View) { response.Count = objects.CountEvents(view) })
-	})
+		})
+	rpc.Handle(mux, countMethod, pki.RoleNode,
+		func(ctx context.Context, _ *rpc.Conn, request *shardRequest) (*eventCount, error) {
+			leader, err := s.node.GetLeader(request.Shard)
+			if err != nil {
+				return nil, err
+			}
+			response := &eventCount{}
+			return response, leader.Read(ctx, func(view *statemachine.View) { response.Count = objects.CountEvents(view) })
+		})
 }
 
 func (s *Service) serveWait(ctx context.Context, conn *rpc.Conn, request *shardRequest) (*wire.Empty, error) {
@@ -89,7 +92,9 @@ func (s *Service) runTerm(ctx context.Context, leader *shard.Leader) {
 	for clock.Sleep(ctx, tickInterval-clock.Now()%tickInterval) == nil {
 		var batches []*objects.EventBatch
 		limit := current.getLoadLimit()
-		if leader.ReadLocal(func(view *statemachine.View) { batches, nextNumber = objects.ReadEvents(view, nextNumber, limit) }) == nil {
+		if leader.ReadLocal(func(view *statemachine.View) {
+			batches, nextNumber = objects.ReadEvents(view, nextNumber, limit)
+		}) == nil {
 			current.advance(clock.Now(), time.Now().UnixNano(), s.getFaults().Feed, batches)
 		}
 	}
@@ -101,7 +106,8 @@ func (t *term) deleteFinishedBatches(ctx context.Context) {
 		if numbers = append(numbers, t.takeFinished()...); len(numbers) == 0 {
 			continue
 		}
-		if _, err := objects.DeleteEvents.Call(ctx, t.leader, t.leader.Shard, &objects.EventNumbers{Numbers: numbers}); err == nil {
+		if _, err := objects.DeleteEvents.Call(ctx, t.leader, t.leader.Shard,
+			&objects.EventNumbers{Numbers: numbers}); err == nil {
 			numbers = nil
 		}
 	}

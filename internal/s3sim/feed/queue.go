@@ -84,7 +84,9 @@ func (q *queue) advance(now time.Duration, wallTime int64, faults control.FeedFa
 				continue
 			}
 			delay := faults.MinDelay + time.Duration(rand.Float64()*float64(faults.MaxDelay-faults.MinDelay))
-			scheduled := &delivery{id: id, batch: batch, visibleAt: now + max(delay-age, 0), sendTime: stored.Time + int64(delay)}
+			scheduled := &delivery{
+				id: id, batch: batch, visibleAt: now + max(delay-age, 0), sendTime: stored.Time + int64(delay),
+			}
 			q.deliveries[id] = scheduled
 			batch.messageCount++
 			heap.Push(&q.schedule, scheduled)
@@ -126,7 +128,9 @@ func (q *queue) receiveMessages(request *receiveRequest) *receiveResponse {
 		next.firstReceiveTime = cmp.Or(next.firstReceiveTime, q.wallTime)
 		q.hideLocked(next, request.Visibility)
 		event := next.batch.Events[next.id/2-next.batch.FirstNumber]
-		response.Messages = append(response.Messages, Message{Handle{request.Shard, next.id}, event, next.batch.Time, next.receiveCount, next.sendTime, next.firstReceiveTime})
+		response.Messages = append(response.Messages, Message{
+			Handle{request.Shard, next.id}, event, next.batch.Time, next.receiveCount, next.sendTime, next.firstReceiveTime,
+		})
 	}
 	response.HasMore = q.hasVisibleLocked()
 	return response

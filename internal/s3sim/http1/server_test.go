@@ -58,11 +58,17 @@ func TestResponsesOnOneConnection(t *testing.T) {
 		malformed = "HTTP/1.1 400 Bad Request\nConnection: close\n[^H]*malformed request: .*\n"
 	)
 	for name, testCase := range map[string]struct{ input, expectedPattern string }{
-		"pipelined":        {"PUT /echo HTTP/1.1\nContent-Length: 2\n\nab" + get, echoed + empty},
-		"chunked":          {"PUT /echo HTTP/1.1\nTransfer-Encoding: chunked\n\n2\nab\n0\n\n" + get, echoed + empty},
-		"unread body":      {"PUT / HTTP/1.1\nContent-Length: 2\n\nab" + get, empty + empty},
-		"continue":         {"PUT /echo HTTP/1.1\nExpect: 100-continue\nContent-Length: 2\n\nab" + get, "HTTP/1.1 100 Continue\n\n" + echoed + empty},
-		"refused continue": {"PUT / HTTP/1.1\nExpect: 100-continue\nContent-Length: 2\n\n" + get, "HTTP/1.1 200 OK\nContent-Length: 0\nConnection: close\n\n"},
+		"pipelined":   {"PUT /echo HTTP/1.1\nContent-Length: 2\n\nab" + get, echoed + empty},
+		"chunked":     {"PUT /echo HTTP/1.1\nTransfer-Encoding: chunked\n\n2\nab\n0\n\n" + get, echoed + empty},
+		"unread body": {"PUT / HTTP/1.1\nContent-Length: 2\n\nab" + get, empty + empty},
+		"continue": {
+			"PUT /echo HTTP/1.1\nExpect: 100-continue\nContent-Length: 2\n\nab" + get,
+			"HTTP/1.1 100 Continue\n\n" + echoed + empty,
+		},
+		"refused continue": {
+			"PUT / HTTP/1.1\nExpect: 100-continue\nContent-Length: 2\n\n" + get,
+			"HTTP/1.1 200 OK\nContent-Length: 0\nConnection: close\n\n",
+		},
 		"head":             {"HEAD /truncate HTTP/1.1\n\n" + get, "HTTP/1.1 200 OK\nContent-Length: 2\n\n" + empty},
 		"short body":       {"GET /truncate HTTP/1.1\n\n" + get, "HTTP/1.1 200 OK\nContent-Length: 2\n\na"},
 		"newline in value": {"GET /newline HTTP/1.1\n\n", "HTTP/1.1 200 OK\nContent-Length: 0\nName: a  Other: b\n\n"},
@@ -87,7 +93,8 @@ func TestResponsesOnOneConnection(t *testing.T) {
 		output, err := io.ReadAll(socket)
 		require.NoError(t, err, name)
 		require.NoError(t, socket.Close())
-		require.Regexp(t, "^"+testCase.expectedPattern+"$", regexp.MustCompile("Date: .*\n|\r").ReplaceAllString(string(output), ""), name)
+		require.Regexp(t, "^"+testCase.expectedPattern+"$",
+			regexp.MustCompile("Date: .*\n|\r").ReplaceAllString(string(output), ""), name)
 	}
 }
 

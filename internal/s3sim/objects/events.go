@@ -48,7 +48,8 @@ func deleteEvents(txn *statemachine.Txn, request *EventNumbers) (*wire.Empty, er
 
 // CountEvents returns the number of stored events.
 func CountEvents(reader kv.Reader) int64 {
-	return int64(kv.GetUint64(reader, makeCounterKey(counterEvents)) - kv.GetUint64(reader, makeCounterKey(counterDeletedEvents)))
+	return int64(kv.GetUint64(reader, makeCounterKey(counterEvents)) - kv.GetUint64(reader,
+		makeCounterKey(counterDeletedEvents)))
 }
 
 // ReadEvents returns the stored batches from the event number start until they hold limit events,

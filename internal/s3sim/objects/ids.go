@@ -14,7 +14,8 @@ import (
 const MissingVersion = NullVersion - 1
 
 var (
-	idEncoding = base64.NewEncoding("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._").WithPadding(base64.NoPadding).Strict()
+	idEncoding = base64.NewEncoding("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._").
+			WithPadding(base64.NoPadding).Strict()
 	// idCipher hides the order of ranks, on which a client of Amazon S3 cannot rely either. Its key
 	// is not a secret.
 	idCipher, _ = aes.NewCipher(make([]byte, aes.BlockSize))

@@ -28,7 +28,9 @@ func getUpload(view *statemachine.View, request *UploadRequest) (*UploadResponse
 	if upload == nil {
 		return &UploadResponse{IsMisrouted: isMisrouted(view, &request.Name)}, nil
 	}
-	return &UploadResponse{Upload: upload, Parts: listParts(view, request.Upload, request.PartMarker, request.PartLimit)}, nil
+	return &UploadResponse{
+		Upload: upload, Parts: listParts(view, request.Upload, request.PartMarker, request.PartLimit),
+	}, nil
 }
 
 func (w *writer) hasUpload(mutation *Mutation) bool {

@@ -196,7 +196,9 @@ func hasNewerVersion(reader kv.Reader, name *Name, rank Rank) bool {
 
 // hasMissingChunk reports whether a chunk of this shard was collected before content could retain it.
 func hasMissingChunk(txn *statemachine.Txn, content *Content) bool {
-	return slices.ContainsFunc(content.Extents, func(extent Extent) bool { return chunkref.Check(txn, extent.Chunk) != nil })
+	return slices.ContainsFunc(content.Extents, func(extent Extent) bool {
+		return chunkref.Check(txn, extent.Chunk) != nil
+	})
 }
 
 // retainContent stores an inline body and adds a reference to each chunk. Body ids increase, so

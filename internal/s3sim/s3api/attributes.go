@@ -22,16 +22,24 @@ const (
 
 var (
 	// contentHeaders are stored with an object, and copied along with its user metadata.
-	contentHeaders = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
+	contentHeaders = []string{
+		"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires",
+	}
 	// placementHeaders are stored with an object, but a copy takes them only from its own request.
 	placementHeaders = []string{
-		encryptionHeader, encryptionHeader + "-Aws-Kms-Key-Id", encryptionHeader + "-Bucket-Key-Enabled", "X-Amz-Website-Redirect-Location",
+		encryptionHeader, encryptionHeader + "-Aws-Kms-Key-Id", encryptionHeader + "-Bucket-Key-Enabled",
+		"X-Amz-Website-Redirect-Location",
 	}
 	// unsupportedPrefixes start the headers that ask for a protection that this store cannot give.
-	unsupportedPrefixes = []string{encryptionHeader + "-Customer-", "X-Amz-Object-Lock-", "X-Amz-Bucket-Object-Lock-", "X-Amz-Grant-", "X-Amz-If-Match-", "X-Amz-Write-Offset-"}
+	unsupportedPrefixes = []string{
+		encryptionHeader + "-Customer-", "X-Amz-Object-Lock-", "X-Amz-Bucket-Object-Lock-", "X-Amz-Grant-", "X-Amz-If-Match-",
+		"X-Amz-Write-Offset-",
+	}
 
 	archiveClasses = []string{"GLACIER", "DEEP_ARCHIVE"}
-	storageClasses = append([]string{"REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR"}, archiveClasses...)
+	storageClasses = append([]string{
+		"REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR",
+	}, archiveClasses...)
 )
 
 func (x *exchange) rejectUnsupportedHeaders() error {
@@ -40,7 +48,8 @@ func (x *exchange) rejectUnsupportedHeaders() error {
 		isPublic := name == "X-Amz-Acl" && value != "" && value != "private" && value != "bucket-owner-full-control"
 		hasPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
 		if isPublic || slices.ContainsFunc(unsupportedPrefixes, hasPrefix) && value != "false" {
-			return s3error.NotImplemented.Errorf("The simulated store does not implement this value of the header %s.", strings.ToLower(name))
+			return s3error.NotImplemented.Errorf("The simulated store does not implement this value of the header %s.",
+				strings.ToLower(name))
 		}
 	}
 	return nil
@@ -64,7 +73,8 @@ func (x *exchange) parseAttributes() (*objects.Version, error) {
 		}
 	}
 	if metadataSize > maxMetadataSize {
-		return nil, s3error.MetadataTooLarge.Errorf("The user metadata has %d bytes, expected at most %d.", metadataSize, maxMetadataSize)
+		return nil, s3error.MetadataTooLarge.Errorf("The user metadata has %d bytes, expected at most %d.", metadataSize,
+			maxMetadataSize)
 	}
 	if class := x.getHeader("X-Amz-Storage-Class"); slices.Contains(storageClasses, class) {
 		version.Summary.StorageClass = class
@@ -73,7 +83,8 @@ func (x *exchange) parseAttributes() (*objects.Version, error) {
 	}
 	encryption, keyID := x.getHeader(encryptionHeader), x.getHeader(encryptionHeader+"-Aws-Kms-Key-Id")
 	if !strings.HasPrefix(encryption, "aws:kms") && (keyID != "" || encryption != "" && encryption != "AES256") {
-		return nil, s3error.InvalidArgument.Errorf("The encryption method %q is not valid with the KMS key id %q.", encryption, keyID)
+		return nil, s3error.InvalidArgument.Errorf("The encryption method %q is not valid with the KMS key id %q.",
+			encryption, keyID)
 	}
 	var err error
 	version.Tags, err = parseTagHeader(x.getHeader("X-Amz-Tagging"))
@@ -81,7 +92,9 @@ func (x *exchange) parseAttributes() (*objects.Version, error) {
 }
 
 func removeChunkedEncoding(encodings string) string {
-	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(name string) bool { return strings.TrimSpace(name) == "aws-chunked" })
+	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(name string) bool {
+		return strings.TrimSpace(name) == "aws-chunked"
+	})
 	return strings.TrimSpace(strings.Join(kept, ","))
 }
 
@@ -93,7 +106,8 @@ func parseIfMatch(etag string) string { return cmp.Or(unquoteETag(etag), etag) }
 func (x *exchange) parseCondition() (objects.Condition, error) {
 	ifNoneMatch := x.getHeader("If-None-Match")
 	if ifNoneMatch != "" && ifNoneMatch != "*" {
-		return objects.Condition{}, s3error.NotImplemented.Errorf("If-None-Match is %q, but a write supports only *.", ifNoneMatch)
+		return objects.Condition{},
+			s3error.NotImplemented.Errorf("If-None-Match is %q, but a write supports only *.", ifNoneMatch)
 	}
 	return objects.Condition{IfMatch: parseIfMatch(x.getHeader("If-Match")), IfAbsent: ifNoneMatch == "*"}, nil
 }

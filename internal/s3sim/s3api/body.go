@@ -112,7 +112,8 @@ func (x *exchange) verifyDigests(computed digests, trailer http.Header) error {
 
 func compareChecksum(algorithm *checksum.Algorithm, declared, computed string) error {
 	if declared != computed {
-		return s3error.BadDigest.Errorf("The declared %s checksum %q does not match the computed %q.", algorithm.Name, declared, computed)
+		return s3error.BadDigest.Errorf("The declared %s checksum %q does not match the computed %q.", algorithm.Name,
+			declared, computed)
 	}
 	return nil
 }
@@ -127,7 +128,8 @@ func (x *exchange) getDeclaredAlgorithm() (*checksum.Algorithm, error) {
 			continue
 		}
 		if declared != nil {
-			return nil, s3error.InvalidRequest.Errorf("Expected a single checksum, but got %s and %s.", declared.Name, algorithm.Name)
+			return nil, s3error.InvalidRequest.Errorf("Expected a single checksum, but got %s and %s.", declared.Name,
+				algorithm.Name)
 		}
 		declared = algorithm
 	}
@@ -194,7 +196,8 @@ func (x *exchange) receiveContent(version *objects.Version, isPart bool) error {
 	}
 	computed := makeDigests(algorithm)
 	payload.Hashes = computed.hashes
-	if version.Content, err = x.Backend.WriteContent(x.ctx, &objects.Name{Bucket: x.bucket.ID, Key: x.key}, payload); err != nil {
+	if version.Content, err = x.Backend.WriteContent(x.ctx, &objects.Name{Bucket: x.bucket.ID, Key: x.key},
+		payload); err != nil {
 		return err
 	}
 	if err := x.verifyDigests(computed, body.Trailer); err != nil {

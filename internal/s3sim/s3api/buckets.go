@@ -26,8 +26,10 @@ var (
 
 // ValidateBucketName returns s3error.InvalidBucketName unless name follows Amazon's rules.
 func ValidateBucketName(name string) error {
-	if _, err := netip.ParseAddr(name); err == nil || len(name) < 3 || len(name) > 63 || !bucketNamePattern.MatchString(name) {
-		return s3error.InvalidBucketName.Errorf("The bucket name %q is not a lower-case DNS name of 3 to 63 characters.", name)
+	if _, err := netip.ParseAddr(name); err == nil || len(name) < 3 || len(name) > 63 ||
+		!bucketNamePattern.MatchString(name) {
+		return s3error.InvalidBucketName.Errorf("The bucket name %q is not a lower-case DNS name of 3 to 63 characters.",
+			name)
 	}
 	return nil
 }
@@ -51,7 +53,8 @@ func (x *exchange) listBuckets() error {
 	}
 	document.openElement("Buckets")
 	for _, name := range names {
-		document.openElement("Bucket").addText("Name", name).addTime("CreationDate", buckets[name].Created.UnixNano()).closeElement()
+		document.openElement("Bucket").addText("Name", name).addTime("CreationDate",
+			buckets[name].Created.UnixNano()).closeElement()
 	}
 	return x.writeXML(http.StatusOK, document)
 }
@@ -67,7 +70,8 @@ func (x *exchange) createBucket() error {
 		}
 	}
 	if request.LocationConstraint != "" && request.LocationConstraint != x.Region {
-		return s3error.IllegalLocationConstraint.Errorf("The location constraint is %q, expected %q.", request.LocationConstraint, x.Region)
+		return s3error.IllegalLocationConstraint.Errorf("The location constraint is %q, expected %q.",
+			request.LocationConstraint, x.Region)
 	}
 	err := x.Catalog.Update(x.ctx, func(settings *backend.Settings) error {
 		switch exists := settings.Buckets[x.bucketName] != nil; {
@@ -125,7 +129,10 @@ func (x *exchange) abortAllUploads() error {
 		}
 		mutations := make([]objects.Mutation, len(uploads))
 		for index, upload := range uploads {
-			mutations[index] = objects.Mutation{Action: objects.AbortUpload, Name: x.bucket.GetName(upload.Key), Version: &objects.Version{Upload: upload.Summary.Rank}}
+			mutations[index] = objects.Mutation{
+				Action: objects.AbortUpload, Name: x.bucket.GetName(upload.Key),
+				Version: &objects.Version{Upload: upload.Summary.Rank},
+			}
 		}
 		if _, err := x.Backend.MutateAll(x.ctx, mutations); err != nil {
 			return err
@@ -142,7 +149,8 @@ func (x *exchange) getBucketLocation() error {
 }
 
 func (x *exchange) getBucketVersioning() error {
-	return x.writeXML(http.StatusOK, newXMLWriter("VersioningConfiguration", xmlNamespace).addOptionalText("Status", versioningNames[x.bucket.Versioning]))
+	return x.writeXML(http.StatusOK,
+		newXMLWriter("VersioningConfiguration", xmlNamespace).addOptionalText("Status", versioningNames[x.bucket.Versioning]))
 }
 
 func (x *exchange) putBucketVersioning() error {

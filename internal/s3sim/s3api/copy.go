@@ -31,7 +31,8 @@ func (x *exchange) findCopySource() (source *objects.Version, isDestination bool
 	query, queryError := http1.ParseQuery(rawQuery)
 	bucketName, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if pathError != nil || queryError != nil || key == "" || validateKey(key) != nil {
-		return nil, false, s3error.InvalidArgument.Errorf("x-amz-copy-source is %q, expected the URL-encoded BUCKET/KEY.", header)
+		return nil, false,
+			s3error.InvalidArgument.Errorf("x-amz-copy-source is %q, expected the URL-encoded BUCKET/KEY.", header)
 	}
 	selector, err := parseSelector(key, query)
 	if err != nil {
@@ -41,7 +42,9 @@ func (x *exchange) findCopySource() (source *objects.Version, isDestination bool
 	if err != nil {
 		return nil, false, err
 	}
-	if source, err = x.Backend.GetVersion(x.ctx, &objects.GetRequest{Name: bucket.GetName(key), Selector: selector, WithBody: true}); err != nil {
+	if source, err = x.Backend.GetVersion(x.ctx, &objects.GetRequest{
+		Name: bucket.GetName(key), Selector: selector, WithBody: true,
+	}); err != nil {
 		return nil, false, err
 	}
 	if code := objects.CheckIsObject(source, selector); code == s3error.MethodNotAllowed {
@@ -80,9 +83,12 @@ func (x *exchange) mergeAttributes(source *objects.Version, isDestination bool) 
 	if replacesMetadata, err := x.parseDirective("X-Amz-Metadata-Directive"); err != nil || replacesMetadata {
 		return version, err
 	}
-	version.Headers = slices.DeleteFunc(version.Headers, func(header objects.Pair) bool { return !slices.Contains(placementHeaders, header.Key) })
+	version.Headers = slices.DeleteFunc(version.Headers, func(header objects.Pair) bool {
+		return !slices.Contains(placementHeaders, header.Key)
+	})
 	if isDestination && len(version.Headers) == 0 && x.getHeader("X-Amz-Storage-Class") == "" {
-		return nil, s3error.InvalidRequest.Errorf("A copy of an object to itself must change its metadata, storage class, redirect location or encryption.")
+		return nil, s3error.InvalidRequest.Errorf(
+			"A copy of an object to itself must change its metadata, storage class, redirect location or encryption.")
 	}
 	for _, header := range source.Headers {
 		if !slices.Contains(placementHeaders, header.Key) {
@@ -102,7 +108,8 @@ func checkCopySize(size int64) error {
 // copySourceBytes reads a range of source. Each block counts as progress of the request, so the
 // chunks are pinned afterwards. Without this read, the commit deadline precedes their collection.
 func (x *exchange) copySourceBytes(writer io.Writer, source *objects.Version, selected byteRange) error {
-	if err := x.Backend.ReadContent(x.ctx, io.MultiWriter(writer, progressWriter{&x.source}), source, selected.offset, selected.length); err != nil {
+	if err := x.Backend.ReadContent(x.ctx, io.MultiWriter(writer, progressWriter{&x.source}), source, selected.offset,
+		selected.length); err != nil {
 		return err
 	}
 	return x.Backend.PinExtents(x.ctx, source.Content.Extents)
@@ -154,7 +161,9 @@ func (x *exchange) copyObject() error {
 		return err
 	}
 	document := newXMLWriter("CopyObjectResult", xmlNamespace)
-	return x.writeXML(http.StatusOK, document.addTime("LastModified", summary.Modified).addETag(summary.ETag).addChecksum(version).addChecksumType(version))
+	return x.writeXML(http.StatusOK,
+		document.addTime("LastModified", summary.Modified).addETag(summary.ETag).addChecksum(version).
+			addChecksumType(version))
 }
 
 func (x *exchange) parseCopyRange(size int64) (byteRange, error) {
@@ -163,8 +172,10 @@ func (x *exchange) parseCopyRange(size int64) (byteRange, error) {
 		return byteRange{0, size}, checkCopySize(size)
 	}
 	var first, last int64
-	if _, err := fmt.Sscanf(header, "bytes=%d-%d", &first, &last); err != nil || header != fmt.Sprintf("bytes=%d-%d", first, last) || first < 0 || first > last {
-		return byteRange{}, s3error.InvalidArgument.Errorf("x-amz-copy-source-range is %q, expected bytes=FIRST-LAST.", header)
+	if _, err := fmt.Sscanf(header, "bytes=%d-%d", &first, &last); err != nil ||
+		header != fmt.Sprintf("bytes=%d-%d", first, last) || first < 0 || first > last {
+		return byteRange{},
+			s3error.InvalidArgument.Errorf("x-amz-copy-source-range is %q, expected bytes=FIRST-LAST.", header)
 	}
 	if last >= size {
 		return byteRange{}, s3error.InvalidRange.Errorf("The range %q exceeds the source's %d bytes.", header, size)
@@ -193,11 +204,14 @@ func (x *exchange) copyPart() error {
 		return err
 	}
 	document := newXMLWriter("CopyPartResult", xmlNamespace)
-	return x.writeXML(http.StatusOK, document.addTime("LastModified", summary.Modified).addETag(summary.ETag).addChecksum(part))
+	return x.writeXML(http.StatusOK,
+		document.addTime("LastModified", summary.Modified).addETag(summary.ETag).addChecksum(part))
 }
 
 // copyPartContent shares the chunks of source with part, or writes chunks if source has none.
-func (x *exchange) copyPartContent(part *objects.Version, algorithm *checksum.Algorithm, source *objects.Version, selected byteRange) (err error) {
+func (x *exchange) copyPartContent(
+	part *objects.Version, algorithm *checksum.Algorithm, source *objects.Version, selected byteRange,
+) (err error) {
 	part.Summary.Size = selected.length
 	part.Content.Extents = backend.SliceExtents(source.Content.Extents, selected.offset, selected.length)
 	computed := newDigests(algorithm)

@@ -84,7 +84,8 @@ func (x *exchange) serveRequest() (err error) {
 	if x.operation, err = x.findOperation(); err != nil {
 		return err
 	}
-	if x.signature, err = x.Verifier.Verify(x.request, x.query, string(control.S3), "", x.source.lastProgress); err != nil {
+	if x.signature, err = x.Verifier.Verify(x.request, x.query, string(control.S3), "",
+		x.source.lastProgress); err != nil {
 		return err
 	}
 	if err := cmp.Or(x.rejectUnsupportedHeaders(), x.checkPolicy()); err != nil {

@@ -56,8 +56,10 @@ func (x *exchange) startPage(root string, query backend.ListQuery) (*page, error
 	if x.operation.name != "ListObjects" {
 		query.Prefix = result.encodeKey(query.Prefix)
 	}
-	result.addText(bucketElement, x.bucketName).addText("Prefix", query.Prefix).addOptionalText("Delimiter", result.encodeKey(query.Delimiter))
-	result.addNumber(limitElement, int64(query.Limit)).addOptionalText("EncodingType", encoding).addBool("IsTruncated", isTruncated)
+	result.addText(bucketElement, x.bucketName).addText("Prefix", query.Prefix).addOptionalText("Delimiter",
+		result.encodeKey(query.Delimiter))
+	result.addNumber(limitElement, int64(query.Limit)).addOptionalText("EncodingType", encoding).addBool("IsTruncated",
+		isTruncated)
 	return result, nil
 }
 
@@ -106,7 +108,9 @@ func (x *exchange) listObjects() error {
 	if result.isTruncated && x.query.Get("delimiter") != "" {
 		result.addText("NextMarker", result.encodeKey(result.getLastEntry().Key))
 	}
-	return x.finishPage(result, func(entry *objects.ListEntry) { result.openEntry("Contents", entry, true).closeElement() })
+	return x.finishPage(result, func(entry *objects.ListEntry) {
+		result.openEntry("Contents", entry, true).closeElement()
+	})
 }
 
 func (x *exchange) listObjectsV2() error {
@@ -123,7 +127,8 @@ func (x *exchange) listObjectsV2() error {
 	if err != nil {
 		return err
 	}
-	result.addNumber("KeyCount", int64(len(result.entries))).addOptionalText("StartAfter", result.encodeKey(x.query.Get("start-after")))
+	result.addNumber("KeyCount", int64(len(result.entries))).addOptionalText("StartAfter",
+		result.encodeKey(x.query.Get("start-after")))
 	if x.query.Has("continuation-token") {
 		result.addText("ContinuationToken", token)
 	}
@@ -131,7 +136,9 @@ func (x *exchange) listObjectsV2() error {
 		result.addText("NextContinuationToken", base64.StdEncoding.EncodeToString([]byte(result.getLastEntry().Key)))
 	}
 	withOwner := x.query.Get("fetch-owner") == "true"
-	return x.finishPage(result, func(entry *objects.ListEntry) { result.openEntry("Contents", entry, withOwner).closeElement() })
+	return x.finishPage(result, func(entry *objects.ListEntry) {
+		result.openEntry("Contents", entry, withOwner).closeElement()
+	})
 }
 
 // addMarkers writes the position of a version or upload listing. idElement names its id marker.
@@ -172,7 +179,9 @@ func (x *exchange) listVersions() error {
 	if err != nil {
 		return err
 	}
-	result, err := x.startPage("ListVersionsResult", backend.ListQuery{Listing: objects.AllVersions, AfterKey: keyMarker, AfterRank: rank})
+	result, err := x.startPage("ListVersionsResult", backend.ListQuery{
+		Listing: objects.AllVersions, AfterKey: keyMarker, AfterRank: rank,
+	})
 	if err != nil {
 		return err
 	}
@@ -202,7 +211,9 @@ func (x *exchange) listUploads() error {
 	}
 	result.addMarkers(query.AfterKey, "UploadIdMarker", uploadMarker)
 	return x.finishPage(result, func(entry *objects.ListEntry) {
-		result.openElement("Upload").addText("Key", result.encodeKey(entry.Key)).addText("UploadId", objects.FormatID(entry.Key, entry.Summary.GetSelector()))
-		result.addOwner("Initiator").addOwner("Owner").addStorageClass(&entry.Summary).addTime("Initiated", entry.Summary.Modified).closeElement()
+		result.openElement("Upload").addText("Key", result.encodeKey(entry.Key)).addText("UploadId",
+			objects.FormatID(entry.Key, entry.Summary.GetSelector()))
+		result.addOwner("Initiator").addOwner("Owner").addStorageClass(&entry.Summary).addTime("Initiated",
+			entry.Summary.Modified).closeElement()
 	})
 }

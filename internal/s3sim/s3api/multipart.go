@@ -27,7 +27,9 @@ func (x *exchange) getUploadRank() objects.Rank {
 
 func (x *exchange) getUpload(partMarker, partLimit int) (*objects.UploadResponse, error) {
 	name := objects.Name{Bucket: x.bucket.ID, Key: x.key}
-	return x.Backend.GetUpload(x.ctx, &objects.UploadRequest{Name: name, Upload: x.getUploadRank(), PartMarker: partMarker, PartLimit: partLimit})
+	return x.Backend.GetUpload(x.ctx, &objects.UploadRequest{
+		Name: name, Upload: x.getUploadRank(), PartMarker: partMarker, PartLimit: partLimit,
+	})
 }
 
 func (x *exchange) mutateUpload(action objects.Action, version *objects.Version) (objects.Summary, error) {
@@ -39,7 +41,8 @@ func (x *exchange) mutateUpload(action objects.Action, version *objects.Version)
 func (x *exchange) parsePartNumber() (int, error) {
 	number, err := strconv.Atoi(x.query.Get("partNumber"))
 	if err != nil || number < 1 || number > objects.MaxPartNumber {
-		return 0, s3error.InvalidArgument.Errorf("partNumber is %q, expected 1 to %d.", x.query.Get("partNumber"), objects.MaxPartNumber)
+		return 0, s3error.InvalidArgument.Errorf("partNumber is %q, expected 1 to %d.", x.query.Get("partNumber"),
+			objects.MaxPartNumber)
 	}
 	return number, nil
 }
@@ -55,7 +58,8 @@ func (x *exchange) parseUploadChecksum() (objects.Checksum, error) {
 	case algorithm != nil && algorithm.CanCombine() && (checksumType == "" || checksumType == "FULL_OBJECT"):
 		return objects.Checksum{Algorithm: algorithm.Name}, nil
 	default:
-		return objects.Checksum{}, s3error.InvalidRequest.Errorf("The checksum type %q is not valid with the algorithm %q.", checksumType, x.getHeader("X-Amz-Checksum-Algorithm"))
+		return objects.Checksum{}, s3error.InvalidRequest.Errorf("The checksum type %q is not valid with the algorithm %q.",
+			checksumType, x.getHeader("X-Amz-Checksum-Algorithm"))
 	}
 }
 
@@ -76,7 +80,8 @@ func (x *exchange) createUpload() error {
 		x.setHeader("x-amz-checksum-type", getChecksumType(upload))
 	}
 	x.setEncryptionHeaders(upload)
-	document := newXMLWriter("InitiateMultipartUploadResult", xmlNamespace).addText("Bucket", x.bucketName).addText("Key", x.key)
+	document := newXMLWriter("InitiateMultipartUploadResult", xmlNamespace).addText("Bucket", x.bucketName).addText("Key",
+		x.key)
 	return x.writeXML(http.StatusOK, document.addText("UploadId", objects.FormatID(x.key, summary.GetSelector())))
 }
 
@@ -91,7 +96,9 @@ func (x *exchange) preparePart() (*objects.Version, *checksum.Algorithm, error) 
 		return nil, nil, err
 	}
 	x.setEncryptionHeaders(found.Upload)
-	return &objects.Version{Upload: found.Upload.Upload, Parts: []objects.Part{{Number: number}}}, checksum.FindAlgorithm(found.Upload.Checksum.Algorithm), nil
+	return &objects.Version{
+		Upload: found.Upload.Upload, Parts: []objects.Part{{Number: number}},
+	}, checksum.FindAlgorithm(found.Upload.Checksum.Algorithm), nil
 }
 
 func (x *exchange) uploadPart() error {
@@ -100,7 +107,8 @@ func (x *exchange) uploadPart() error {
 		return err
 	}
 	if declared, _ := x.getDeclaredAlgorithm(); expected != nil && declared != expected {
-		return s3error.InvalidRequest.Errorf("The upload was created with the checksum algorithm %s, so each part needs that checksum.", expected.Name)
+		return s3error.InvalidRequest.Errorf(
+			"The upload was created with the checksum algorithm %s, so each part needs that checksum.", expected.Name)
 	}
 	if err := x.receiveContent(part, true); err != nil {
 		return err
@@ -132,9 +140,11 @@ func (x *exchange) listParts() error {
 		return err
 	}
 	document := newXMLWriter("ListPartsResult", xmlNamespace).addText("Bucket", x.bucketName).addText("Key", x.key)
-	document.addText("UploadId", x.query.Get("uploadId")).addOwner("Initiator").addOwner("Owner").addStorageClass(&found.Upload.Summary)
+	document.addText("UploadId", x.query.Get("uploadId")).addOwner("Initiator").addOwner("Owner").
+		addStorageClass(&found.Upload.Summary)
 	document.addOptionalText("ChecksumAlgorithm", found.Upload.Checksum.Algorithm).addChecksumType(found.Upload)
-	document.addNumber("PartNumberMarker", int64(marker)).addNumber("MaxParts", int64(limit)).addBool("IsTruncated", len(found.Parts) > limit)
+	document.addNumber("PartNumberMarker", int64(marker)).addNumber("MaxParts", int64(limit)).addBool("IsTruncated",
+		len(found.Parts) > limit)
 	for _, part := range found.Parts[:min(limit, len(found.Parts))] {
 		marker = part.Parts[0].Number
 		document.openElement("Part").addNumber("PartNumber", int64(marker)).addTime("LastModified", part.Summary.Modified)
@@ -174,9 +184,10 @@ func assembleVersion(found *objects.UploadResponse, listed []listedPart) (*objec
 	version := *found.Upload
 	etagHash := md5.New()
 	for _, expected := range listed {
-		index, exists := slices.BinarySearchFunc(found.Parts, expected.PartNumber, func(part *objects.Version, number int) int {
-			return cmp.Compare(part.Parts[0].Number, number)
-		})
+		index, exists := slices.BinarySearchFunc(found.Parts, expected.PartNumber,
+			func(part *objects.Version, number int) int {
+				return cmp.Compare(part.Parts[0].Number, number)
+			})
 		if !exists || found.Parts[index].Summary.ETag != unquoteETag(expected.ETag) ||
 			len(expected.Checksums) > 0 && expected.Checksums[0] != formatChecksum(found.Parts[index]) {
 			return nil, backend.DescribeFailure(s3error.InvalidPart)
@@ -185,11 +196,14 @@ func assembleVersion(found *objects.UploadResponse, listed []listedPart) (*objec
 		digest, _ := hex.DecodeString(part.Summary.ETag)
 		etagHash.Write(digest)
 		version.Summary.Size += part.Summary.Size
-		version.Parts = append(version.Parts, objects.Part{Number: expected.PartNumber, Size: part.Summary.Size, Digest: part.Checksum.Digest, Rank: part.Parts[0].Rank})
+		version.Parts = append(version.Parts, objects.Part{
+			Number: expected.PartNumber, Size: part.Summary.Size, Digest: part.Checksum.Digest, Rank: part.Parts[0].Rank,
+		})
 	}
 	for _, part := range version.Parts[:len(listed)-1] {
 		if part.Size < minPartSize {
-			return nil, s3error.EntityTooSmall.Errorf("Part %d has %d bytes, expected at least %d.", part.Number, part.Size, minPartSize)
+			return nil, s3error.EntityTooSmall.Errorf("Part %d has %d bytes, expected at least %d.", part.Number,
+				part.Size, minPartSize)
 		}
 	}
 	version.Summary.ETag = fmt.Sprintf("%x-%d", etagHash.Sum(nil), len(listed))
@@ -216,7 +230,8 @@ func combineDigests(algorithm *checksum.Algorithm, parts []objects.Part, isCompo
 // verifyAssembledVersion compares version with the size and checksum that the request declares.
 func (x *exchange) verifyAssembledVersion(version *objects.Version) error {
 	if size := x.getHeader("X-Amz-Mp-Object-Size"); size != "" && size != strconv.FormatInt(version.Summary.Size, 10) {
-		return s3error.InvalidRequest.Errorf("x-amz-mp-object-size is %q, but the parts have %d bytes.", size, version.Summary.Size)
+		return s3error.InvalidRequest.Errorf("x-amz-mp-object-size is %q, but the parts have %d bytes.", size,
+			version.Summary.Size)
 	}
 	algorithm, err := x.getDeclaredAlgorithm()
 	if algorithm == nil || algorithm.Name != version.Checksum.Algorithm {
@@ -240,7 +255,8 @@ func (x *exchange) commitUpload(listed []listedPart) (*objects.Version, error) {
 	}
 	for _, part := range listed {
 		if version.Checksum.IsComposite && len(part.Checksums) == 0 {
-			return nil, s3error.InvalidRequest.Errorf("Part %d is listed without its %s checksum.", part.PartNumber, version.Checksum.Algorithm)
+			return nil, s3error.InvalidRequest.Errorf("Part %d is listed without its %s checksum.", part.PartNumber,
+				version.Checksum.Algorithm)
 		}
 	}
 	_, err = x.commitVersion(objects.CompleteUpload, objects.CreatedByUpload, version)

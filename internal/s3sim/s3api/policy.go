@@ -14,7 +14,8 @@ func (x *exchange) isConditionalWrite() bool {
 func (x *exchange) checkPolicy() error {
 	policy, name := x.Injector.GetFaults().Policy, x.operation.name
 	isSingleWrite := name == "PutObject" || name == "CopyObject"
-	if policy.RequireKMS && (isSingleWrite || name == "CreateMultipartUpload") && !strings.HasPrefix(x.getHeader(encryptionHeader), "aws:kms") ||
+	if policy.RequireKMS && (isSingleWrite || name == "CreateMultipartUpload") &&
+		!strings.HasPrefix(x.getHeader(encryptionHeader), "aws:kms") ||
 		policy.RequireConditionalWrites && (isSingleWrite || name == "CompleteMultipartUpload") && !x.isConditionalWrite() ||
 		policy.RequireHeaderAuthentication && x.getHeader("Authorization") == "" {
 		return s3error.AccessDenied.Errorf("The bucket policy denies %s.", name)

@@ -34,7 +34,9 @@ func (x *exchange) findObject(withBody bool) (*objects.Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	version, err := x.Backend.GetVersion(x.ctx, &objects.GetRequest{Name: x.bucket.GetName(x.key), Selector: selector, WithBody: withBody})
+	version, err := x.Backend.GetVersion(x.ctx, &objects.GetRequest{
+		Name: x.bucket.GetName(x.key), Selector: selector, WithBody: withBody,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +52,8 @@ func (x *exchange) findObject(withBody bool) (*objects.Version, error) {
 
 func checkNotArchived(version *objects.Version) error {
 	if slices.Contains(archiveClasses, version.Summary.StorageClass) {
-		return s3error.InvalidObjectState.Errorf("The operation is not valid for the storage class %s.", version.Summary.StorageClass)
+		return s3error.InvalidObjectState.Errorf("The operation is not valid for the storage class %s.",
+			version.Summary.StorageClass)
 	}
 	return nil
 }
@@ -59,7 +62,9 @@ func checkNotArchived(version *objects.Version) error {
 func (x *exchange) evaluateReadConditions(prefix string, summary *objects.Summary) (holds, isModified bool) {
 	evaluate := func(etagHeader, timeHeader string, fallback bool) (isUnchanged bool) {
 		if etags := x.getHeader(prefix + etagHeader); etags != "" {
-			return slices.ContainsFunc(strings.Split(etags, ","), func(etag string) bool { return etag == "*" || unquoteETag(etag) == summary.ETag })
+			return slices.ContainsFunc(strings.Split(etags, ","), func(etag string) bool {
+				return etag == "*" || unquoteETag(etag) == summary.ETag
+			})
 		}
 		if text := x.getHeader(prefix + timeHeader); text != "" {
 			if since, err := http.ParseTime(text); err == nil {
@@ -154,7 +159,8 @@ func (x *exchange) getObject() error {
 		selected = &byteRange{0, version.Summary.Size}
 	} else {
 		status = http.StatusPartialContent
-		x.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, version.Summary.Size))
+		x.setHeader("Content-Range",
+			fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, version.Summary.Size))
 	}
 	if checksum != "" && x.getHeader("X-Amz-Checksum-Mode") == "ENABLED" {
 		x.setChecksumHeaders(version, checksum)

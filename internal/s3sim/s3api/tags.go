@@ -53,8 +53,10 @@ func normalizeTags(tags []objects.Pair) ([]objects.Pair, error) {
 	}
 	slices.SortFunc(tags, func(a, b objects.Pair) int { return strings.Compare(a.Key, b.Key) })
 	for index, tag := range tags {
-		if tag.Key == "" || utf8.RuneCountInString(tag.Key) > maxTagKeyLength || utf8.RuneCountInString(tag.Value) > maxTagValueLength {
-			return nil, s3error.InvalidTag.Errorf("A tag needs a key of 1 to %d characters and a value of at most %d.", maxTagKeyLength, maxTagValueLength)
+		if tag.Key == "" || utf8.RuneCountInString(tag.Key) > maxTagKeyLength ||
+			utf8.RuneCountInString(tag.Value) > maxTagValueLength {
+			return nil, s3error.InvalidTag.Errorf("A tag needs a key of 1 to %d characters and a value of at most %d.",
+				maxTagKeyLength, maxTagValueLength)
 		}
 		if index > 0 && tag.Key == tags[index-1].Key {
 			return nil, s3error.InvalidTag.Errorf("The tag key %q occurs twice.", tag.Key)

@@ -12,7 +12,9 @@ import (
 const maxDeleteCount = 1000
 
 // commitVersion makes version the content of the request's key, under the request's condition.
-func (x *exchange) commitVersion(action objects.Action, event objects.EventName, version *objects.Version) (summary objects.Summary, err error) {
+func (x *exchange) commitVersion(
+	action objects.Action, event objects.EventName, version *objects.Version,
+) (summary objects.Summary, err error) {
 	mutation := x.newMutation(action, x.key, event)
 	mutation.Version = version
 	if mutation.Condition, err = x.parseCondition(); err != nil {
@@ -133,11 +135,13 @@ func (x *exchange) deleteObjects() error {
 		switch {
 		case result.Code != "":
 			document.openElement("Error").addText("Key", object.Key).addOptionalText("VersionId", object.VersionID)
-			document.addText("Code", string(result.Code)).addText("Message", s3error.Convert(backend.DescribeFailure(result.Code)).Message).closeElement()
+			document.addText("Code", string(result.Code)).addText("Message",
+				s3error.Convert(backend.DescribeFailure(result.Code)).Message).closeElement()
 		case !request.Quiet:
 			document.openElement("Deleted").addText("Key", object.Key).addOptionalText("VersionId", object.VersionID)
 			if result.Summary.Kind == objects.DeleteMarker {
-				document.addBool("DeleteMarker", true).addText("DeleteMarkerVersionId", objects.FormatID(object.Key, result.Summary.GetSelector()))
+				document.addBool("DeleteMarker", true).addText("DeleteMarkerVersionId",
+					objects.FormatID(object.Key, result.Summary.GetSelector()))
 			}
 			document.closeElement()
 		}

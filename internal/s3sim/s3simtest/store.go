@@ -60,7 +60,9 @@ type Clients struct {
 func Start(t testing.TB, options Options) *Store {
 	t.Helper()
 	store := &Store{Root: control.GenerateCredentials(), listeners: map[membership.NodeID]net.Listener{}}
-	config := s3sim.Config{Region: Region, Bucket: Bucket, Queue: Queue, Profile: "local", BaseLayer: options.BaseLayer, Root: store.Root}
+	config := s3sim.Config{
+		Region: Region, Bucket: Bucket, Queue: Queue, Profile: "local", BaseLayer: options.BaseLayer, Root: store.Root,
+	}
 	require.NoError(t, config.Validate())
 	store.Cluster = shardtest.Start(t, shardtest.Options{
 		NodeCount: cmp.Or(options.NodeCount, 1),

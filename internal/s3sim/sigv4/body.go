@@ -55,7 +55,8 @@ func (s *Signature) OpenBody(request *http1.Request, source io.Reader) (*Body, e
 	}
 	expected, err := hex.DecodeString(s.payloadHash)
 	if err != nil || len(expected) != sha256.Size {
-		return nil, s3error.InvalidArgument.Errorf("x-amz-content-sha256 is %q, expected a SHA-256 digest, %s or a streaming mode.", s.payloadHash, unsignedPayload)
+		return nil, s3error.InvalidArgument.Errorf(
+			"x-amz-content-sha256 is %q, expected a SHA-256 digest, %s or a streaming mode.", s.payloadHash, unsignedPayload)
 	}
 	return &Body{Reader: &hashedReader{source, sha256.New(), expected}, Length: request.ContentLength}, nil
 }
@@ -179,7 +180,8 @@ func (r *chunkedReader) verifyFrame() error {
 	if r.signature == nil {
 		return nil
 	}
-	if !r.signature.matches(r.frameSignature, algorithm+"-PAYLOAD", r.previousSignature+"\n"+emptyHash+"\n", r.hash.Sum(nil)) {
+	if !r.signature.matches(r.frameSignature, algorithm+"-PAYLOAD", r.previousSignature+"\n"+emptyHash+"\n",
+		r.hash.Sum(nil)) {
 		return s3error.SignatureDoesNotMatch.Errorf("The signature of an aws-chunked frame does not match.")
 	}
 	r.previousSignature = r.frameSignature
@@ -208,7 +210,8 @@ func (r *chunkedReader) readTrailer() error {
 		}
 	}
 	digest := sha256.Sum256(canonical)
-	if r.signature != nil && canonical != nil && !r.signature.matches(signature, algorithm+"-TRAILER", r.previousSignature+"\n", digest[:]) {
+	if r.signature != nil && canonical != nil &&
+		!r.signature.matches(signature, algorithm+"-TRAILER", r.previousSignature+"\n", digest[:]) {
 		return s3error.SignatureDoesNotMatch.Errorf("The signature of the aws-chunked trailer does not match.")
 	}
 	return io.EOF

@@ -181,10 +181,12 @@ func (v *Verifier) getScope(credential string) (*scope, error) {
 	credential = strings.Clone(credential) // The cache must not retain the request.
 	parts := strings.Split(credential, "/")
 	if len(parts) != 5 || parts[4] != "aws4_request" {
-		return nil, s3error.AuthorizationHeaderMalformed.Errorf("The credential is %q, expected ACCESS_KEY/DATE/REGION/SERVICE/aws4_request.", credential)
+		return nil, s3error.AuthorizationHeaderMalformed.Errorf(
+			"The credential is %q, expected ACCESS_KEY/DATE/REGION/SERVICE/aws4_request.", credential)
 	}
 	if parts[2] != v.region {
-		return nil, s3error.AuthorizationHeaderMalformed.Errorf("The region '%s' is wrong; expecting '%s'.", parts[2], v.region)
+		return nil, s3error.AuthorizationHeaderMalformed.Errorf("The region '%s' is wrong; expecting '%s'.",
+			parts[2], v.region)
 	}
 	secretKey, exists := v.findSecretKey(parts[0])
 	if !exists {
@@ -210,7 +212,8 @@ func (s *Signature) checkTime(now time.Time) error {
 	case s.isPresigned && age < -maxClockSkew:
 		return s3error.AccessDenied.Errorf("Request is not valid yet")
 	case !s.isPresigned && age.Abs() > maxClockSkew:
-		return s3error.RequestTimeTooSkewed.Errorf("The request time %s differs from the server's by more than %v.", s.timestamp, maxClockSkew)
+		return s3error.RequestTimeTooSkewed.Errorf("The request time %s differs from the server's by more than %v.",
+			s.timestamp, maxClockSkew)
 	}
 	return nil
 }

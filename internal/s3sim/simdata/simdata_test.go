@@ -24,7 +24,9 @@ func TestKeyOrderEqualsIndexOrder(t *testing.T) {
 
 func TestFindIndexRejectsOtherKeys(t *testing.T) {
 	layer := Layer{Count: 1000}
-	for _, key := range []string{"", "claims/r01/2016/c000000000/d0.pdf", "claims/r00/2016/c000000000/dx.pdf", "claims/r10/2016/c000000100/d0.pdf"} {
+	for _, key := range []string{
+		"", "claims/r01/2016/c000000000/d0.pdf", "claims/r00/2016/c000000000/dx.pdf", "claims/r10/2016/c000000100/d0.pdf",
+	} {
 		_, found := layer.FindIndex(key)
 		require.False(t, found, key)
 	}

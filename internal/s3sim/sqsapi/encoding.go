@@ -61,7 +61,9 @@ func parseReceiptHandle(text string) (feed.Handle, error) {
 	if err != nil || len(encoded) != receiptHandleSize {
 		return feed.Handle{}, receiptHandleIsInvalid.Errorf("The receipt handle %q is not valid.", text)
 	}
-	return feed.Handle{Shard: statemachine.ShardID(binary.BigEndian.Uint32(encoded)), ID: binary.BigEndian.Uint64(encoded[8:])}, nil
+	return feed.Handle{
+		Shard: statemachine.ShardID(binary.BigEndian.Uint32(encoded)), ID: binary.BigEndian.Uint64(encoded[8:]),
+	}, nil
 }
 
 // appendNotification appends the S3 event notification of message to body.
@@ -71,9 +73,11 @@ func (h *Handler) appendNotification(body jsonText, message *feed.Message) jsonT
 		return body.addStrings(`{"Service":"Amazon S3","Event":"`, event.Name.String(), `","Time":"`).addTime(message.Time).
 			addStrings(`","Bucket":"`, h.Bucket, `"}`)
 	}
-	body = body.addStrings(`{"Records":[{"eventVersion":"2.1","eventSource":"aws:s3","awsRegion":"`, h.Region, `","eventTime":"`).addTime(message.Time).
+	body = body.addStrings(`{"Records":[{"eventVersion":"2.1","eventSource":"aws:s3","awsRegion":"`, h.Region,
+		`","eventTime":"`).addTime(message.Time).
 		addStrings(`","eventName":"`, event.Name.String(), `","s3":{"s3SchemaVersion":"1.0","configurationId":"`, h.Queue,
-			`","bucket":{"name":"`, h.Bucket, `","arn":"arn:aws:s3:::`, h.Bucket, `"},"object":{"key":"`, objects.EncodeKey(event.Key), `",`)
+			`","bucket":{"name":"`, h.Bucket, `","arn":"arn:aws:s3:::`, h.Bucket, `"},"object":{"key":"`,
+			objects.EncodeKey(event.Key), `",`)
 	if event.Name != objects.Removed && event.Name != objects.DeleteMarkerCreated {
 		body = body.addStrings(`"size":`).addNumber(event.Summary.Size).addStrings(`,"eTag":"`, event.Summary.ETag, `",`)
 	}
@@ -92,17 +96,22 @@ func (h *Handler) encodeMessages(messages []feed.Message, request *parameters) [
 	}
 	response := make(jsonText, 0, typicalMessageSize*len(messages)).addStrings(`{"Messages":[`)
 	body := make(jsonText, 0, typicalMessageSize)
-	withAttributes := slices.ContainsFunc([]string{"SentTimestamp", "ApproximateFirstReceiveTimestamp", "ApproximateReceiveCount"}, request.requestsAttribute)
+	withAttributes := slices.ContainsFunc([]string{
+		"SentTimestamp", "ApproximateFirstReceiveTimestamp", "ApproximateReceiveCount",
+	}, request.requestsAttribute)
 	for index := range messages {
 		message := &messages[index]
 		body = h.appendNotification(body[:0], message)
-		id, receipt, digest := encodeHandle(message.Handle, 0), encodeHandle(message.Handle, message.ReceiveCount), md5.Sum(body)
+		id := encodeHandle(message.Handle, 0)
+		receipt := encodeHandle(message.Handle, message.ReceiveCount)
+		digest := md5.Sum(body)
 		response = response.addStrings(`{"MessageId":"`).addHex(id[:]).addStrings(`","ReceiptHandle":"`).addHex(receipt[:]).
 			addStrings(`","MD5OfBody":"`).addHex(digest[:]).addStrings(`","Body":"`).addEmbedded(body).addStrings(`"`)
 		if withAttributes {
-			response = response.addStrings(`,"Attributes":{"SentTimestamp":"`).addNumber(message.SendTime / int64(time.Millisecond)).
-				addStrings(`","ApproximateFirstReceiveTimestamp":"`).addNumber(message.FirstReceiveTime / int64(time.Millisecond)).
-				addStrings(`","ApproximateReceiveCount":"`).addNumber(int64(message.ReceiveCount)).addStrings(`"}`)
+			response =
+				response.addStrings(`,"Attributes":{"SentTimestamp":"`).addNumber(message.SendTime / int64(time.Millisecond)).
+					addStrings(`","ApproximateFirstReceiveTimestamp":"`).addNumber(message.FirstReceiveTime / int64(time.Millisecond)).
+					addStrings(`","ApproximateReceiveCount":"`).addNumber(int64(message.ReceiveCount)).addStrings(`"}`)
 		}
 		response = response.addStrings("},")
 	}

@@ -59,7 +59,9 @@ func (h *Handler) Serve(ctx context.Context, response *http1.Response, request *
 			failure.Code = requestThrottled
 		}
 		status = failure.Code.GetHTTPStatus()
-		body, _ = json.Marshal(map[string]string{"__type": "com.amazonaws.sqs#" + string(failure.Code), "message": failure.Message})
+		body, _ = json.Marshal(map[string]string{
+			"__type": "com.amazonaws.sqs#" + string(failure.Code), "message": failure.Message,
+		})
 	}
 	response.SendDocument(status, "application/x-amz-json-1.0", body)
 }

@@ -129,7 +129,8 @@ func validateBatch(entries []entry) error {
 	}
 	for index, current := range entries {
 		if !IsValidName(current.ID) {
-			return invalidBatchEntryID.Errorf("The entry id %q is not 1 to 80 letters, digits, hyphens and underscores.", current.ID)
+			return invalidBatchEntryID.Errorf("The entry id %q is not 1 to 80 letters, digits, hyphens and underscores.",
+				current.ID)
 		}
 		if slices.ContainsFunc(entries[:index], func(other entry) bool { return other.ID == current.ID }) {
 			return batchEntryIDsNotDistinct.Errorf("The entry id %q occurs twice.", current.ID)

@@ -28,7 +28,8 @@ type Log struct {
 }
 
 // Install makes the default logger also append its audit records to the file at path. It returns nil
-// if path is empty. Log rotation needs no signal. From then on, neither a blocked file nor a blocked standard error stops a caller.
+// if path is empty. Log rotation needs no signal. From then on, neither a blocked file nor a blocked standard error
+// stops a caller.
 func Install(path string) (*Log, error) {
 	log.SetOutput(startQueuedWriter(log.Writer(), func() {}))
 	if path == "" {

@@ -73,20 +73,25 @@ func InitializeCluster(options Options, site Site, shardCount, replicaCount int)
 	founder := membership.Member{
 		ID: membership.GetFirstNodeID(site.Number), Address: options.Gateway["advertise"], Zone: options.Gateway["zone"],
 	}
-	bundle, err := authority.IssueBundle(pki.Identity{Role: pki.RoleNode, Name: enrollment.GetNodeName(founder.ID), NodeID: founder.ID}, pki.DefaultValidity)
+	bundle, err := authority.IssueBundle(pki.Identity{
+		Role: pki.RoleNode, Name: enrollment.GetNodeName(founder.ID), NodeID: founder.ID,
+	}, pki.DefaultValidity)
 	if err != nil {
 		return nil, err
 	}
 	layout := placement.NewLayout([]membership.Member{founder}, shardCount, replicaCount)
 	layout.Site = site.Number
-	if err := errors.Join(authority.Save(options.getTLSDirectory()), shard.SaveTopology(options.getDataDirectory(), founder.ID, layout)); err != nil {
+	if err := errors.Join(authority.Save(options.getTLSDirectory()),
+		shard.SaveTopology(options.getDataDirectory(), founder.ID, layout)); err != nil {
 		return nil, err
 	}
 	return options.writeFiles(&enrollment.Enrollment{Bundle: bundle})
 }
 
 // JoinCluster redeems token at one of addresses, and prepares the machine for the token's role.
-func JoinCluster(ctx context.Context, options Options, addresses []string, token *enrollment.Token, name string) (*Result, error) {
+func JoinCluster(
+	ctx context.Context, options Options, addresses []string, token *enrollment.Token, name string,
+) (*Result, error) {
 	for _, address := range addresses {
 		if err := shard.ValidateAddress("gateway address", address); err != nil {
 			return nil, err
@@ -117,7 +122,8 @@ func (o *Options) prepareDirectories(role pki.Role) (err error) {
 			return err
 		}
 	} else if len(o.Gateway) > 0 {
-		return fmt.Errorf("--%s applies to a gateway, but the token has role %s", slices.Sorted(maps.Keys(o.Gateway))[0], role)
+		return fmt.Errorf("--%s applies to a gateway, but the token has role %s",
+			slices.Sorted(maps.Keys(o.Gateway))[0], role)
 	}
 	if o.Directory, err = filepath.Abs(cmp.Or(o.Directory, filepath.Dir(o.ConfigPath))); err != nil {
 		return err

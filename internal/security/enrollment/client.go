@@ -60,7 +60,8 @@ func Join(ctx context.Context, addresses []string, token *Token, name string) (*
 	}
 	for attempt := 0; ; attempt++ {
 		var reply *certificateReply
-		conn, err := rpc.DialConfig(ctx, addresses[attempt%len(addresses)], pki.NewEnrollmentConfig(token.authority), pki.RoleAnonymous, rpc.NewMux())
+		conn, err := rpc.DialConfig(ctx, addresses[attempt%len(addresses)], pki.NewEnrollmentConfig(token.authority),
+			pki.RoleAnonymous, rpc.NewMux())
 		if err == nil {
 			reply, err = joinMethod.Call(ctx, conn, request)
 			conn.Close()
@@ -85,7 +86,9 @@ func Renew(ctx context.Context, router *membership.Router, isForced bool) error 
 	credentials := router.Credentials()
 	// The call after an update confirms it to the cluster.
 	for ; ; isForced = false {
-		request := &renewRequest{credentials.Certificate().Leaf.Raw, credentials.AuthorityPEM(), isForced, credentials.IsReadOnly()}
+		request := &renewRequest{
+			credentials.Certificate().Leaf.Raw, credentials.AuthorityPEM(), isForced, credentials.IsReadOnly(),
+		}
 		reply, err := membership.CallShard(ctx, router, statemachine.SystemShard, renewMethod, request)
 		if err != nil || len(reply.AuthorityPEM) == 0 {
 			return err
@@ -146,7 +149,8 @@ func RotateAuthority(ctx context.Context, client shard.Client, report func(*Inve
 		}
 		report(inventory)
 		if inventory.Phase == PhaseStable || len(inventory.ListOutdated()) == 0 {
-			_, err = membership.CallShard(ctx, client.Router, statemachine.SystemShard, rotateMethod, &RotateRequest{inventory.PhaseNumber})
+			_, err = membership.CallShard(ctx, client.Router, statemachine.SystemShard, rotateMethod,
+				&RotateRequest{inventory.PhaseNumber})
 		} else {
 			err = clock.Sleep(ctx, retryInterval)
 		}

@@ -26,10 +26,11 @@ type fixture struct {
 
 func newFixture(t *testing.T, nodeCount int) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, Cluster: shardtest.Start(t, shardtest.Options{NodeCount: nodeCount, Setup: func(node *shard.Node) func(context.Context) {
-		Serve(node, map[string]string{"bucket": "documents"})
-		return nil
-	}})}
+	f := &fixture{t: t, Cluster: shardtest.Start(t, shardtest.Options{NodeCount: nodeCount,
+		Setup: func(node *shard.Node) func(context.Context) {
+			Serve(node, map[string]string{"bucket": "documents"})
+			return nil
+		}})}
 	for _, node := range f.Nodes() {
 		require.NoError(t, f.Authority.Save(node.Config().TLSDirectory))
 	}
@@ -51,7 +52,8 @@ func (f *fixture) newRouter(bundle pki.Bundle) *membership.Router {
 
 func (f *fixture) createToken(grant Grant, useCount int) *Token {
 	grant.ValiditySeconds = 3600
-	reply, err := membership.CallShard(f.t.Context(), f.admin.Router, statemachine.SystemShard, CreateToken, &TokenRequest{grant, useCount, 3600})
+	reply, err := membership.CallShard(f.t.Context(), f.admin.Router, statemachine.SystemShard, CreateToken,
+		&TokenRequest{grant, useCount, 3600})
 	require.NoError(f.t, err)
 	token, err := ParseToken("\ufeff" + reply.Token + "\r\n")
 	require.NoError(f.t, err)
@@ -118,7 +120,9 @@ func TestExpiredTokenIsRefused(t *testing.T) {
 	registry := statemachine.NewRegistry()
 	Register(registry)
 	simulator := statemachine.NewSimulator(registry, 1)
-	_, err := addToken.Call(t.Context(), simulator, statemachine.SystemShard, &tokenRecord{ID: "id", RemainingUses: 1, ExpiresAt: 60})
+	_, err := addToken.Call(t.Context(), simulator, statemachine.SystemShard, &tokenRecord{
+		ID: "id", RemainingUses: 1, ExpiresAt: 60,
+	})
 	require.NoError(t, err)
 	simulator.Time = int64(time.Minute)
 	_, err = redeemToken.Call(t.Context(), simulator, statemachine.SystemShard, &joinRequest{Secret: "id", Name: "host"})
@@ -134,10 +138,12 @@ func TestPeerWithoutCertificateCanOnlyJoin(t *testing.T) {
 	_, err = membership.FetchTopology.Call(t.Context(), conn, &membership.TopologyRequest{})
 	require.Equal(t, status.PermissionDenied, status.GetCode(err))
 
-	_, err = rpc.DialConfig(t.Context(), f.Addresses()[0], &tls.Config{InsecureSkipVerify: true}, pki.RoleHost, rpc.NewMux())
+	_, err = rpc.DialConfig(t.Context(), f.Addresses()[0], &tls.Config{InsecureSkipVerify: true},
+		pki.RoleHost, rpc.NewMux())
 	require.ErrorContains(t, err, "certificate required")
 
-	_, err = membership.CallShard(t.Context(), f.enrollHost("host"), statemachine.SystemShard, CreateToken, &TokenRequest{})
+	_, err = membership.CallShard(t.Context(), f.enrollHost("host"), statemachine.SystemShard, CreateToken,
+		&TokenRequest{})
 	require.Equal(t, status.PermissionDenied, status.GetCode(err))
 }
 
@@ -150,7 +156,9 @@ func TestRevocationCoversRenewedCertificates(t *testing.T) {
 	require.NoError(t, Renew(t.Context(), host, true))
 	renewed := host.Credentials().Identity()
 	require.NotEqual(t, first.Serial, renewed.Serial)
-	require.Equal(t, pki.Identity{Role: pki.RoleHost, Name: "host", Prefix: "claims/", ReadOnly: true, Serial: renewed.Serial, Issuer: first.Issuer}, renewed)
+	require.Equal(t, pki.Identity{
+		Role: pki.RoleHost, Name: "host", Prefix: "claims/", ReadOnly: true, Serial: renewed.Serial, Issuer: first.Issuer,
+	}, renewed)
 
 	conn, err := rpc.Dial(t.Context(), f.Addresses()[2], host.Credentials(), rpc.NewMux())
 	require.NoError(t, err)

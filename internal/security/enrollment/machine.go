@@ -89,7 +89,9 @@ func (h *Holder) GetExpiry() int64 {
 func (h *Holder) IsValid(now int64) bool { return !h.IsRevoked && h.GetExpiry() > now }
 
 func (h *Holder) hasSerial(serial string) bool {
-	return slices.ContainsFunc(h.Certificates, func(certificate membership.Revocation) bool { return certificate.Serial == serial })
+	return slices.ContainsFunc(h.Certificates, func(certificate membership.Revocation) bool {
+		return certificate.Serial == serial
+	})
 }
 
 func readInventory(view *statemachine.View, _ *wire.Empty) (*Inventory, error) {
@@ -101,7 +103,8 @@ func readInventory(view *statemachine.View, _ *wire.Empty) (*Inventory, error) {
 		}
 	}
 	slices.SortFunc(inventory.Holders, func(a, b Holder) int {
-		return cmp.Or(cmp.Compare(a.Grant.Role, b.Grant.Role), cmp.Compare(a.Grant.NodeID, b.Grant.NodeID), cmp.Compare(a.Grant.Name, b.Grant.Name))
+		return cmp.Or(cmp.Compare(a.Grant.Role, b.Grant.Role), cmp.Compare(a.Grant.NodeID, b.Grant.NodeID),
+			cmp.Compare(a.Grant.Name, b.Grant.Name))
 	})
 	if authority := kv.GetRecord[authorityRecord](view, authorityKey); authority != nil {
 		inventory.PhaseNumber, inventory.Phase = authority.PhaseNumber, authority.Phase
@@ -141,8 +144,10 @@ func applyRedeemToken(txn *statemachine.Txn, request *joinRequest) (*Holder, err
 	if token == nil || token.ExpiresAt <= getUnixTime(txn) {
 		return nil, errInvalidToken
 	}
-	if creator := membership.LoadTopology(txn).GetMember(token.Creator.NodeID); creator != nil && creator.State == membership.StateRemoved {
-		return nil, status.Errorf(status.PermissionDenied, "the token is revoked because gateway %d, which created it, was removed", creator.ID)
+	if creator := membership.LoadTopology(txn).GetMember(token.Creator.NodeID); creator != nil &&
+		creator.State == membership.StateRemoved {
+		return nil, status.Errorf(status.PermissionDenied,
+			"the token is revoked because gateway %d, which created it, was removed", creator.ID)
 	}
 	keyID := hashToID(request.PublicKey)
 	if existing := kv.GetRecord[Holder](txn, makeKey(tableHolders, keyID)); existing != nil {
@@ -181,7 +186,8 @@ func checkNameIsFree(txn *statemachine.Txn, name string) error {
 	}
 	for _, other := range listRecords[Holder](txn, tableHolders) {
 		if other.Grant.Name == name && other.IsValid(getUnixTime(txn)) {
-			return status.Errorf(status.AlreadyExists, "the name %q has a valid certificate: revoke it, or join with another --name", name)
+			return status.Errorf(status.AlreadyExists,
+				"the name %q has a valid certificate: revoke it, or join with another --name", name)
 		}
 	}
 	return nil
@@ -210,7 +216,9 @@ func applyUpdateHolder(txn *statemachine.Txn, update *Holder) (*wire.Empty, erro
 // dropExpired keeps entries for a year after their expiry, so that a wrong clock cannot undo a revocation.
 func dropExpired(txn *statemachine.Txn, entries []membership.Revocation) []membership.Revocation {
 	cutoff := getUnixTime(txn) - int64(pki.DefaultValidity/time.Second)
-	return slices.DeleteFunc(entries, func(entry membership.Revocation) bool { return entry.NotAfter != 0 && entry.NotAfter < cutoff })
+	return slices.DeleteFunc(entries, func(entry membership.Revocation) bool {
+		return entry.NotAfter != 0 && entry.NotAfter < cutoff
+	})
 }
 
 func applyRevoke(txn *statemachine.Txn, request *RevokeRequest) (*Inventory, error) {
@@ -223,7 +231,8 @@ func applyRevoke(txn *statemachine.Txn, request *RevokeRequest) (*Inventory, err
 	_, err := membership.UpdateTopology(txn, func(topology *membership.Topology) error {
 		for _, holder := range holders {
 			if member := topology.GetMember(holder.Grant.NodeID); member != nil && member.State != membership.StateRemoved {
-				return status.Errorf(status.InvalidArgument, "%s is a member of the cluster: run duplexfs node remove %d", holder.Grant.Name, member.ID)
+				return status.Errorf(status.InvalidArgument, "%s is a member of the cluster: run duplexfs node remove %d",
+					holder.Grant.Name, member.ID)
 			}
 			for _, certificate := range holder.Certificates {
 				topology.AddRevocation(certificate)

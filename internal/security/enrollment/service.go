@@ -56,9 +56,10 @@ func Serve(node *shard.Node, settings map[string]string) {
 	handleOnLeader(s, rotateMethod, operators, s.rotateAuthority)
 	handleOnLeader(s, renewMethod, operators|pki.RoleHost|pki.RoleViewer, s.renewCertificate)
 	handleOnLeader(s, forwardJoinMethod, pki.RoleNode, s.enrollHolder)
-	rpc.Handle(node.Mux(), joinMethod, pki.RoleAnonymous, func(ctx context.Context, _ *rpc.Conn, request *joinRequest) (*certificateReply, error) {
-		return membership.CallShard(ctx, node.Router(), statemachine.SystemShard, forwardJoinMethod, request)
-	})
+	rpc.Handle(node.Mux(), joinMethod, pki.RoleAnonymous,
+		func(ctx context.Context, _ *rpc.Conn, request *joinRequest) (*certificateReply, error) {
+			return membership.CallShard(ctx, node.Router(), statemachine.SystemShard, forwardJoinMethod, request)
+		})
 }
 
 // call is one request on the leader of the system shard.
@@ -70,17 +71,18 @@ type call struct {
 
 func handleOnLeader[Request, Response any](s *service, method rpc.Method[Request, Response], roles pki.Role,
 	serve func(context.Context, call, *Request) (*Response, error)) {
-	rpc.Handle(s.node.Mux(), method, roles, func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
-		leader, err := s.node.GetLeader(statemachine.SystemShard)
-		if err != nil {
-			return nil, err
-		}
-		loaded, err := s.loadAuthorities(ctx, leader)
-		if err != nil {
-			return nil, err
-		}
-		return serve(ctx, call{loaded, conn, leader}, request)
-	})
+	rpc.Handle(s.node.Mux(), method, roles,
+		func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
+			leader, err := s.node.GetLeader(statemachine.SystemShard)
+			if err != nil {
+				return nil, err
+			}
+			loaded, err := s.loadAuthorities(ctx, leader)
+			if err != nil {
+				return nil, err
+			}
+			return serve(ctx, call{loaded, conn, leader}, request)
+		})
 }
 
 func readRecord[T any](ctx context.Context, leader *shard.Leader, key []byte) (record *T, err error) {
@@ -142,21 +144,26 @@ func (s *service) createToken(ctx context.Context, c call, request *TokenRequest
 	}
 	switch {
 	case request.UseCount < 1 || request.LifetimeSeconds < 1:
-		return nil, status.Errorf(status.InvalidArgument, "--uses %d and --ttl %ds must be positive", request.UseCount, request.LifetimeSeconds)
+		return nil, status.Errorf(status.InvalidArgument, "--uses %d and --ttl %ds must be positive", request.UseCount,
+			request.LifetimeSeconds)
 	case grant.Name != "" && (grant.Role == pki.RoleNode || request.UseCount > 1):
 		return nil, status.Errorf(status.InvalidArgument, "--name needs role host, admin or viewer, and --uses 1")
 	case c.phase != PhaseStable:
-		return nil, status.Errorf(status.InvalidArgument, "the certificate authority is being rotated: complete duplexfs certificate rotate-ca first")
+		return nil, status.Errorf(status.InvalidArgument,
+			"the certificate authority is being rotated: complete duplexfs certificate rotate-ca first")
 	}
 	token := &Token{Role: grant.Role, authority: pki.GetFingerprint(c.current.Certificate)}
 	_, _ = rand.Read(token.secret[:]) // never fails
 	identity := c.conn.Identity()
 	creator := Grant{Role: identity.Role, Name: identity.Name, NodeID: identity.NodeID}
-	record := &tokenRecord{hashToID(token.secret[:]), grant, request.UseCount, time.Now().Unix() + request.LifetimeSeconds, creator}
+	record := &tokenRecord{
+		hashToID(token.secret[:]), grant, request.UseCount, time.Now().Unix() + request.LifetimeSeconds, creator,
+	}
 	if _, err := addToken.Call(ctx, c.leader, statemachine.SystemShard, record); err != nil {
 		return nil, err
 	}
-	slog.Info("join token created", "audit", true, "by", c.conn.Identity().Name, "role", grant.Role.String(), "uses", request.UseCount)
+	slog.Info("join token created", "audit", true, "by", c.conn.Identity().Name, "role", grant.Role.String(),
+		"uses", request.UseCount)
 	return &TokenReply{token.encode()}, nil
 }
 
@@ -172,11 +179,15 @@ func (s *service) enrollHolder(ctx context.Context, c call, request *joinRequest
 	if err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "public key: %v", err)
 	}
-	holder, err := redeemToken.Call(ctx, c.leader, statemachine.SystemShard, &joinRequest{tokenID, request.Name, request.PublicKey})
+	holder, err := redeemToken.Call(ctx, c.leader, statemachine.SystemShard, &joinRequest{
+		tokenID, request.Name, request.PublicKey,
+	})
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.issueCertificate(ctx, &Holder{KeyID: holder.KeyID, Grant: holder.Grant, PhaseNumber: c.phaseNumber}, publicKey)
+	reply, err := c.issueCertificate(ctx, &Holder{
+		KeyID: holder.KeyID, Grant: holder.Grant, PhaseNumber: c.phaseNumber,
+	}, publicKey)
 	if err != nil {
 		return nil, err
 	}
@@ -191,7 +202,9 @@ func (s *service) enrollHolder(ctx context.Context, c call, request *joinRequest
 }
 
 // issueCertificate signs a certificate and records it in update before it is released.
-func (c call) issueCertificate(ctx context.Context, update *Holder, publicKey crypto.PublicKey) (*certificateReply, error) {
+func (c call) issueCertificate(
+	ctx context.Context, update *Holder, publicKey crypto.PublicKey,
+) (*certificateReply, error) {
 	certificate, err := c.signer.SignKey(update.Grant.Identity(), publicKey, update.Grant.Validity())
 	if err != nil {
 		return nil, err
@@ -201,7 +214,8 @@ func (c call) issueCertificate(ctx context.Context, update *Holder, publicKey cr
 	if _, err := updateHolder.Call(ctx, c.leader, statemachine.SystemShard, update); err != nil {
 		return nil, err
 	}
-	slog.Info("certificate issued", "audit", true, "name", update.Grant.Name, "role", update.Grant.Role.String(), "serial", issued.Serial)
+	slog.Info("certificate issued", "audit", true, "name", update.Grant.Name, "role", update.Grant.Role.String(),
+		"serial", issued.Serial)
 	return &certificateReply{AuthorityPEM: c.trustedPEM, CertificatePEM: pki.EncodeCertificate(certificate)}, nil
 }
 
@@ -236,8 +250,10 @@ func (s *service) renewCertificate(ctx context.Context, c call, request *renewRe
 	if err != nil {
 		return nil, err
 	}
-	if holder == nil && c.phase != PhaseStable { // a stolen key of the old authority must not yield a certificate of the next
-		return nil, status.Errorf(status.PermissionDenied, "%s was unknown when the rotation of the certificate authority began", identity.Name)
+	// a stolen key of the old authority must not yield a certificate of the next
+	if holder == nil && c.phase != PhaseStable {
+		return nil, status.Errorf(status.PermissionDenied,
+			"%s was unknown when the rotation of the certificate authority began", identity.Name)
 	}
 	if holder != nil {
 		update.Grant = holder.Grant
@@ -245,10 +261,13 @@ func (s *service) renewCertificate(ctx context.Context, c call, request *renewRe
 	isSignerOutdated := !bytes.Equal(stored.RawIssuer, c.signer.Certificate.RawSubject)
 	if request.IsForced || isSignerOutdated || time.Until(stored.NotAfter) < update.Grant.Validity()/3 {
 		if request.IsReadOnly { // The inventory would have the expiry of a certificate that nobody holds.
-			return nil, status.Errorf(status.PermissionDenied, "the TLS directory of %s is not writable, so its certificate still expires at %s", identity.Name, stored.NotAfter.Format(time.RFC3339))
+			return nil, status.Errorf(status.PermissionDenied,
+				"the TLS directory of %s is not writable, so its certificate still expires at %s", identity.Name,
+				stored.NotAfter.Format(time.RFC3339))
 		}
 		if holder != nil && countRecentCertificates(holder) >= maxRenewalsPerHour {
-			return nil, status.Errorf(status.PermissionDenied, "%s has renewed its certificate %d times within an hour", identity.Name, maxRenewalsPerHour)
+			return nil, status.Errorf(status.PermissionDenied, "%s has renewed its certificate %d times within an hour",
+				identity.Name, maxRenewalsPerHour)
 		}
 		return c.issueCertificate(ctx, update, verified.PublicKey)
 	}
@@ -280,7 +299,10 @@ func (s *service) rotateAuthority(ctx context.Context, c call, request *RotateRe
 		return nil, nil
 	}
 	retired := c.current.Certificate
-	step := &rotation{PhaseNumber: c.phaseNumber, Retired: membership.Revocation{Serial: retired.Subject.CommonName, NotAfter: retired.NotAfter.Unix()}}
+	step := &rotation{
+		PhaseNumber: c.phaseNumber,
+		Retired:     membership.Revocation{Serial: retired.Subject.CommonName, NotAfter: retired.NotAfter.Unix()},
+	}
 	if c.phase == PhaseStable {
 		next, err := pki.NewAuthority()
 		if err != nil {
@@ -290,6 +312,7 @@ func (s *service) rotateAuthority(ctx context.Context, c call, request *RotateRe
 			return nil, err
 		}
 	}
-	slog.Info("certificate authority rotation advanced", "audit", true, "by", c.conn.Identity().Name, "generation", c.phaseNumber+1)
+	slog.Info("certificate authority rotation advanced", "audit", true, "by", c.conn.Identity().Name,
+		"generation", c.phaseNumber+1)
 	return advancePhase.Call(ctx, c.leader, statemachine.SystemShard, step)
 }

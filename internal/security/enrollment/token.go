@@ -39,7 +39,8 @@ func (t *Token) encode() string {
 
 // ParseToken ignores a byte order mark and surrounding white space. Its error does not quote text.
 func ParseToken(text string) (*Token, error) {
-	if parts := strings.Split(strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")), "_"); len(parts) == 3 && parts[0] == tokenPrefix {
+	if parts := strings.Split(strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")), "_"); len(parts) == 3 &&
+		parts[0] == tokenPrefix {
 		role, roleErr := pki.ParseRole(parts[1])
 		data, err := tokenEncoding.DecodeString(parts[2])
 		if offset := len(pki.Fingerprint{}); roleErr == nil && err == nil && len(data) == offset+secretBytes {
@@ -62,10 +63,13 @@ func (g *Grant) Normalize() error {
 		return status.Errorf(status.InvalidArgument, "%v", err)
 	}
 	if g.Role != pki.RoleHost && (g.Prefix != "" || g.ReadOnly || g.RootSquash) {
-		return status.Errorf(status.InvalidArgument, "--prefix, --read-only and --root-squash apply to role host, not %s", g.Role)
+		return status.Errorf(status.InvalidArgument,
+			"--prefix, --read-only and --root-squash apply to role host, not %s", g.Role)
 	}
-	if g.ValiditySeconds < int64(minValidity/time.Second) || g.ValiditySeconds > int64(10*pki.DefaultValidity/time.Second) {
-		return status.Errorf(status.InvalidArgument, "--validity %ds is not between %s and 10 years", g.ValiditySeconds, minValidity)
+	if g.ValiditySeconds < int64(minValidity/time.Second) ||
+		g.ValiditySeconds > int64(10*pki.DefaultValidity/time.Second) {
+		return status.Errorf(status.InvalidArgument, "--validity %ds is not between %s and 10 years",
+			g.ValiditySeconds, minValidity)
 	}
 	if path := strings.Trim(g.Prefix, "/"); path == "" {
 		g.Prefix = ""
@@ -82,7 +86,9 @@ func (g *Grant) Normalize() error {
 
 // Identity returns the identity that a certificate of g carries.
 func (g *Grant) Identity() pki.Identity {
-	return pki.Identity{Role: g.Role, Name: g.Name, NodeID: g.NodeID, Prefix: g.Prefix, ReadOnly: g.ReadOnly, RootSquash: g.RootSquash}
+	return pki.Identity{
+		Role: g.Role, Name: g.Name, NodeID: g.NodeID, Prefix: g.Prefix, ReadOnly: g.ReadOnly, RootSquash: g.RootSquash,
+	}
 }
 
 // Validity returns the lifetime of a certificate of g.

@@ -21,7 +21,8 @@ func CompareNames(fileNames, objectNames []string) error {
 	if index == max(len(fileNames), len(objectNames)) {
 		return nil
 	}
-	return fmt.Errorf("the mount lists %d names and the bucket %d; the first difference is %q against %q", len(fileNames), len(objectNames),
+	return fmt.Errorf("the mount lists %d names and the bucket %d; the first difference is %q against %q", len(fileNames),
+		len(objectNames),
 		fileNames[index:min(index+1, len(fileNames))], objectNames[index:min(index+1, len(objectNames))])
 }
 

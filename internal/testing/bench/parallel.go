@@ -19,7 +19,9 @@ const minPollInterval = 10 * time.Millisecond
 
 // RunParallel calls task for each index below count from workerCount goroutines, with a progress
 // bar. It stops at the first error.
-func RunParallel(ctx context.Context, description string, workerCount, count int, task func(worker, index int) error) error {
+func RunParallel(
+	ctx context.Context, description string, workerCount, count int, task func(worker, index int) error,
+) error {
 	bar := progress.NewBar(description, int64(count))
 	defer bar.Finish()
 	group, ctx := errgroup.WithContext(ctx)

@@ -55,5 +55,6 @@ func (p *Problems) Err() error {
 	if p.Violations+p.FailedOperations == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d violations and %d failed operations: %q", p.Violations, p.FailedOperations, p.Examples[:min(len(p.Examples), 1)])
+	return fmt.Errorf("%d violations and %d failed operations: %q", p.Violations, p.FailedOperations,
+		p.Examples[:min(len(p.Examples), 1)])
 }

@@ -17,7 +17,8 @@ import (
 // MakeSimulatorConfig returns the configuration of a client of store, with its change feed.
 func MakeSimulatorConfig(store *s3simtest.Store) bucket.Config {
 	return bucket.Config{
-		Endpoint: store.Endpoint, QueueURL: store.QueueURL, Region: s3simtest.Region, Bucket: s3simtest.Bucket, Prefix: "served/",
+		Endpoint: store.Endpoint, QueueURL: store.QueueURL, Region: s3simtest.Region, Bucket: s3simtest.Bucket,
+		Prefix:      "served/",
 		Credentials: credentials.NewStaticCredentialsProvider(store.Root.AccessKey, store.Root.SecretKey, ""),
 	}
 }
@@ -30,8 +31,10 @@ func Open(t testing.TB) *bucket.Client {
 		return OpenConfig(t, MakeSimulatorConfig(s3simtest.Start(t, s3simtest.Options{})))
 	}
 	return OpenConfig(t, bucket.Config{
-		Endpoint: endpoint, Region: cmp.Or(os.Getenv("TEST_S3_REGION"), s3simtest.Region), Bucket: os.Getenv("TEST_S3_BUCKET"), Prefix: rand.Text(),
-		Credentials: credentials.NewStaticCredentialsProvider(os.Getenv("TEST_S3_ACCESS_KEY"), os.Getenv("TEST_S3_SECRET_KEY"), ""),
+		Endpoint: endpoint, Region: cmp.Or(os.Getenv("TEST_S3_REGION"), s3simtest.Region),
+		Bucket: os.Getenv("TEST_S3_BUCKET"), Prefix: rand.Text(),
+		Credentials: credentials.NewStaticCredentialsProvider(os.Getenv("TEST_S3_ACCESS_KEY"),
+			os.Getenv("TEST_S3_SECRET_KEY"), ""),
 	})
 }
 

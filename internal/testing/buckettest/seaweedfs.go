@@ -22,7 +22,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// SeaweedFSProxy gives the simulated store the defects of SeaweedFS 4.18 in listings, directories, conditions and copies.
+// SeaweedFSProxy gives the simulated store the defects of SeaweedFS 4.18 in listings, directories, conditions and
+// copies.
 type SeaweedFSProxy struct {
 	// Store receives the requests that the proxy does not answer itself.
 	Store http.Handler
@@ -61,7 +62,8 @@ func (p *SeaweedFSProxy) serveRequest(response *httptest.ResponseRecorder, reque
 	case query.Has("list-type"):
 		p.Store.ServeHTTP(response, request)
 		response.Header().Del("Content-Length")
-		response.Body = bytes.NewBufferString(strings.Replace(response.Body.String(), "<IsTruncated>true", "<IsTruncated>false", 1))
+		response.Body = bytes.NewBufferString(strings.Replace(response.Body.String(), "<IsTruncated>true",
+			"<IsTruncated>false", 1))
 	case request.Method == http.MethodDelete && isMarker && !query.Has("versionId"):
 		p.deletedMarkers.Store(key, true)
 		response.WriteHeader(http.StatusNoContent)
@@ -110,7 +112,9 @@ func (p *SeaweedFSProxy) isNoncurrentRead(request *http.Request, key string) boo
 
 func (p *SeaweedFSProxy) isDirectory(request *http.Request, key string) bool {
 	versions := p.readVersions(request, key)
-	return slices.ContainsFunc(versions, func(version bucket.Version) bool { return strings.HasPrefix(version.Key, key+"/") }) && versions[0].Key != key
+	return slices.ContainsFunc(versions, func(version bucket.Version) bool {
+		return strings.HasPrefix(version.Key, key+"/")
+	}) && versions[0].Key != key
 }
 
 func (p *SeaweedFSProxy) putObject(response http.ResponseWriter, request *http.Request, key string, body []byte) {
@@ -127,13 +131,15 @@ func (p *SeaweedFSProxy) copyObject(response http.ResponseWriter, request *http.
 	_, sourceKey, _ := strings.Cut(source.Path, "/")
 	object, body, err := p.Client.Get(request.Context(), sourceKey, model.VersionID(source.Query().Get("versionId")))
 	switch query := request.URL.Query(); {
-	case err != nil || !bytes.HasPrefix(body, []byte("\x1f\x8b")) || !strings.HasPrefix(object.Metadata.ContentType, "text/"):
+	case err != nil || !bytes.HasPrefix(body, []byte("\x1f\x8b")) ||
+		!strings.HasPrefix(object.Metadata.ContentType, "text/"):
 		p.Store.ServeHTTP(response, request)
 	case query.Has("uploadId"):
 		number, _ := strconv.ParseInt(query.Get("partNumber"), 10, 32)
 		bucketName, _, _ := strings.Cut(source.Path, "/")
 		part, err := p.SDK.UploadPart(request.Context(), &s3.UploadPartInput{
-			Bucket: &bucketName, Key: &key, UploadId: new(query.Get("uploadId")), PartNumber: new(int32(number)), Body: bytes.NewReader(make([]byte, len(body))),
+			Bucket: &bucketName, Key: &key, UploadId: new(query.Get("uploadId")), PartNumber: new(int32(number)),
+			Body: bytes.NewReader(make([]byte, len(body))),
 		})
 		requireSuccess(err)
 		_, _ = fmt.Fprintf(response, "<CopyPartResult><ETag>%s</ETag></CopyPartResult>", *part.ETag)
@@ -194,15 +200,20 @@ func (p *SeaweedFSProxy) selectItems(request *http.Request) (items []bucket.Vers
 		if hasPrefix && !strings.Contains("/"+version.Key, "/.uploads") && (version.Key > keyMarker || isPastMarker) {
 			items = append(items, version)
 		}
-		isPastMarker = isPastMarker || version.Key == keyMarker && version.Version != "" && string(version.Version) == query.Get("version-id-marker")
+		isPastMarker = isPastMarker ||
+			version.Key == keyMarker && version.Version != "" && string(version.Version) == query.Get("version-id-marker")
 	}
-	if directory := prefix[:strings.LastIndex(prefix, "/")+1]; directory != "" && keyMarker == "" && strings.HasSuffix(prefix, ".versions") {
-		if marker, err := p.Client.Head(request.Context(), directory, ""); err == nil && marker.Metadata.ContentType != bucket.GuessContentType(directory) {
+	if directory := prefix[:strings.LastIndex(prefix, "/")+1]; directory != "" && keyMarker == "" &&
+		strings.HasSuffix(prefix, ".versions") {
+		if marker, err := p.Client.Head(request.Context(), directory, ""); err == nil &&
+			marker.Metadata.ContentType != bucket.GuessContentType(directory) {
 			marker.Version = bucket.NullVersion
 			items = append(items, bucket.Version{Object: *marker, IsLatest: true})
 		}
 	}
-	items = slices.CompactFunc(items, func(left, right bucket.Version) bool { return left.Key == right.Key && left.Version == right.Version })
+	items = slices.CompactFunc(items, func(left, right bucket.Version) bool {
+		return left.Key == right.Key && left.Version == right.Version
+	})
 	slices.SortStableFunc(items, func(left, right bucket.Version) int {
 		return slices.Compare(getStoredPath(&left), getStoredPath(&right))
 	})
@@ -219,11 +230,14 @@ func (p *SeaweedFSProxy) listVersions(response io.Writer, request *http.Request)
 		}
 		return item.Key
 	}
-	slices.SortStableFunc(items, func(left, right bucket.Version) int { return strings.Compare(getSortKey(&left), getSortKey(&right)) })
+	slices.SortStableFunc(items, func(left, right bucket.Version) int {
+		return strings.Compare(getSortKey(&left), getSortKey(&right))
+	})
 	document := []byte("<ListVersionsResult><EncodingType>url</EncodingType>")
 	if len(items) > limit {
 		items = items[:limit]
-		document = fmt.Appendf(document, "<IsTruncated>true</IsTruncated><NextKeyMarker>%s</NextKeyMarker><NextVersionIdMarker>%s</NextVersionIdMarker>",
+		document = fmt.Appendf(document,
+			"<IsTruncated>true</IsTruncated><NextKeyMarker>%s</NextKeyMarker><NextVersionIdMarker>%s</NextVersionIdMarker>",
 			url.QueryEscape(items[limit-1].Key), items[limit-1].Version)
 	}
 	for _, item := range items {
@@ -235,8 +249,11 @@ func (p *SeaweedFSProxy) listVersions(response io.Writer, request *http.Request)
 		if item.IsDeleteMarker {
 			element = "DeleteMarker"
 		}
-		document = fmt.Appendf(document, "<%s><Key>%s</Key><VersionId>%s</VersionId><IsLatest>%t</IsLatest><ETag>%s</ETag><Size>%d</Size><LastModified>%s</LastModified></%[1]s>",
-			element, url.QueryEscape(item.Key), item.Version, item.IsLatest, item.ETag, item.Size, item.LastModified.Format(time.RFC3339))
+		document = fmt.Appendf(document,
+			"<%s><Key>%s</Key><VersionId>%s</VersionId><IsLatest>%t</IsLatest><ETag>%s</ETag><Size>%d</Size>"+
+				"<LastModified>%s</LastModified></%[1]s>",
+			element, url.QueryEscape(item.Key), item.Version, item.IsLatest, item.ETag, item.Size,
+			item.LastModified.Format(time.RFC3339))
 	}
 	_, _ = response.Write(append(document, "</ListVersionsResult>"...))
 }

@@ -63,7 +63,8 @@ func (t *tour) waitForContent(key, expected string) error {
 		file, fileErr := os.ReadFile(t.getPath(1, key))
 		object, objectErr := t.objects.GetObject(t.ctx, key)
 		if string(file) != expected || string(object) != expected {
-			return errors.Join(fmt.Errorf("%s is %q on the mount and %q in the bucket, expected %q", key, file, object, expected), fileErr, objectErr)
+			return errors.Join(fmt.Errorf("%s is %q on the mount and %q in the bucket, expected %q", key, file, object,
+				expected), fileErr, objectErr)
 		}
 		return nil
 	})
@@ -87,7 +88,8 @@ func (t *tour) putObject(key, content string) error {
 func (t *tour) showExport() error {
 	const key, content = "claims/report.txt", "hail damage"
 	t.printEvent("h0", "save %q to %s", content, key)
-	if err := errors.Join(os.Mkdir(t.getPath(0, "claims"), 0o755), bench.CreateFile(t.getPath(0, key), []byte(content))); err != nil {
+	if err := errors.Join(os.Mkdir(t.getPath(0, "claims"), 0o755),
+		bench.CreateFile(t.getPath(0, key), []byte(content))); err != nil {
 		return err
 	}
 	return t.showContent(key, content)
@@ -136,7 +138,8 @@ func (t *tour) showFailover() error {
 			}
 		}
 		key, start := fmt.Sprintf("claims/%03d/photo.txt", index), time.Now()
-		if err := errors.Join(os.Mkdir(filepath.Dir(t.getPath(0, key)), 0o755), bench.CreateFile(t.getPath(0, key), []byte(key))); err != nil {
+		if err := errors.Join(os.Mkdir(filepath.Dir(t.getPath(0, key)), 0o755),
+			bench.CreateFile(t.getPath(0, key), []byte(key))); err != nil {
 			return err
 		}
 		keys, maxLatency = append(keys, key), max(maxLatency, time.Since(start))

@@ -215,7 +215,9 @@ func (c *Cluster) describeProcesses() Info {
 	info := c.Info
 	info.Gateways, info.Stores, info.Mounts = describeNodes(c.Gateways), describeNodes(c.Stores), []MountInfo{}
 	for _, host := range c.Hosts {
-		info.Mounts = append(info.Mounts, MountInfo{Host: host.Name, Path: host.MountPath, PID: host.PID(), DebugAddress: host.DebugAddress})
+		info.Mounts = append(info.Mounts, MountInfo{
+			Host: host.Name, Path: host.MountPath, PID: host.PID(), DebugAddress: host.DebugAddress,
+		})
 	}
 	return info
 }
@@ -223,7 +225,9 @@ func (c *Cluster) describeProcesses() Info {
 func describeNodes(nodes []*Process) []NodeInfo {
 	infos := []NodeInfo{}
 	for _, node := range nodes {
-		infos = append(infos, NodeInfo{ID: node.ID, PID: node.PID(), Address: node.Address, HTTPAddress: node.HTTPAddress, DebugAddress: node.DebugAddress})
+		infos = append(infos, NodeInfo{
+			ID: node.ID, PID: node.PID(), Address: node.Address, HTTPAddress: node.HTTPAddress, DebugAddress: node.DebugAddress,
+		})
 	}
 	return infos
 }

@@ -22,7 +22,8 @@ func TestMain(m *testing.M) { devclustertest.Main(m) }
 
 // startDevCommand returns once `duplexfs dev` has printed that the cluster serves.
 func startDevCommand(t *testing.T, directory string) (*exec.Cmd, *devcluster.Info) {
-	command := exec.Command(devclustertest.BuildBinary(t), "dev", "--dir", directory, "--gateways", "1", "--stores", "1", "--hosts", "1", "--json")
+	command := exec.Command(devclustertest.BuildBinary(t), "dev", "--dir", directory, "--gateways", "1", "--stores", "1",
+		"--hosts", "1", "--json")
 	command.Stderr = os.Stderr
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)

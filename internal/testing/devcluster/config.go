@@ -93,7 +93,8 @@ func (c *Config) validate() error {
 func CheckFUSE() error {
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
-		return fmt.Errorf("FUSE is not available (run `modprobe fuse`; a container needs --device /dev/fuse --cap-add SYS_ADMIN): %w", err)
+		return fmt.Errorf(
+			"FUSE is not available (run `modprobe fuse`; a container needs --device /dev/fuse --cap-add SYS_ADMIN): %w", err)
 	}
 	defer device.Close()
 	if _, err := exec.LookPath(fusermountProgram); err != nil && os.Geteuid() != 0 {

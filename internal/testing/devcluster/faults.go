@@ -26,7 +26,8 @@ func (p *Process) Pause() {
 	p.sendSignal(syscall.SIGSTOP)
 	for start := time.Now(); p.IsRunning() && time.Since(start) < signalTimeout; time.Sleep(time.Millisecond) {
 		var info unix.Siginfo
-		if unix.Waitid(unix.P_PID, p.PID(), &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT|unix.WNOHANG, nil) != nil || info.Signo != 0 {
+		if unix.Waitid(unix.P_PID, p.PID(), &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT|unix.WNOHANG, nil) != nil ||
+			info.Signo != 0 {
 			return
 		}
 	}
@@ -67,7 +68,8 @@ func (p *Process) SaveDiskCopy() error {
 		return err
 	}
 	// cp keeps file modes and does not allocate the zero-filled part of log segments.
-	if output, err := exec.Command("cp", "--archive", "--sparse=always", p.DataDirectory, p.getDiskCopyPath()).CombinedOutput(); err != nil {
+	if output, err := exec.Command("cp", "--archive", "--sparse=always", p.DataDirectory,
+		p.getDiskCopyPath()).CombinedOutput(); err != nil {
 		return fmt.Errorf("copy the data directory of %s: %w: %s", p.Name, err, output)
 	}
 	return nil

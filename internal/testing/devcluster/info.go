@@ -101,7 +101,9 @@ func (i *Info) GetMountPaths() []string {
 
 // StoreAdmin returns a client of the simulated store's admin API.
 func (i *Info) StoreAdmin() *control.Client {
-	return &control.Client{Endpoint: i.S3Endpoint, Region: i.Region, Root: control.Credentials{AccessKey: i.AccessKey, SecretKey: i.SecretKey}}
+	return &control.Client{
+		Endpoint: i.S3Endpoint, Region: i.Region, Root: control.Credentials{AccessKey: i.AccessKey, SecretKey: i.SecretKey},
+	}
 }
 
 // GetAWSEnvironment returns the variables that make an AWS client use the bucket's credentials and

@@ -28,7 +28,9 @@ func (c *Cluster) AddHost(ctx context.Context, extraArgs ...string) (*Process, e
 
 // AddRestrictedHost is AddHost with the Prefix, ReadOnly and RootSquash of restrictions in the
 // host's certificate.
-func (c *Cluster) AddRestrictedHost(ctx context.Context, restrictions pki.Identity, extraArgs ...string) (*Process, error) {
+func (c *Cluster) AddRestrictedHost(
+	ctx context.Context, restrictions pki.Identity, extraArgs ...string,
+) (*Process, error) {
 	host, err := c.defineHost(restrictions, extraArgs)
 	if err != nil {
 		return nil, err
@@ -47,7 +49,9 @@ func (c *Cluster) defineHost(identity pki.Identity, extraArgs []string) (*Proces
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	addresses := (&Info{Gateways: describeNodes(c.Gateways)}).GetGatewayAddresses()
-	host.Args = slices.Concat(host.Args, []string{host.MountPath, "--gateways", strings.Join(addresses, ",")}, c.Config.MountArgs, extraArgs)
+	host.Args = slices.Concat(host.Args, []string{
+		host.MountPath, "--gateways", strings.Join(addresses, ","),
+	}, c.Config.MountArgs, extraArgs)
 	c.Hosts = append(c.Hosts, host)
 	return host, os.MkdirAll(host.MountPath, 0o755)
 }

@@ -57,7 +57,9 @@ func (c *Cluster) defineNodes(subcommand string, authority *pki.Authority, count
 	var nodes []*Process
 	var peers []string
 	for id := 1; id <= count; id++ {
-		node, err := c.defineProcess(subcommand, authority, pki.Identity{Role: pki.RoleNode, Name: fmt.Sprintf("%s-%d", subcommand, id), NodeID: uint64(id)})
+		node, err := c.defineProcess(subcommand, authority, pki.Identity{
+			Role: pki.RoleNode, Name: fmt.Sprintf("%s-%d", subcommand, id), NodeID: uint64(id),
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -68,7 +70,8 @@ func (c *Cluster) defineNodes(subcommand string, authority *pki.Authority, count
 		nodes, peers = append(nodes, node), append(peers, fmt.Sprintf("%d=%s", id, node.Address))
 	}
 	for _, node := range nodes {
-		node.Args = append(node.Args, "--id", strconv.Itoa(node.ID), "--data-dir", node.DataDirectory, "--listen", node.Address, "--peers", strings.Join(peers, ","))
+		node.Args = append(node.Args, "--id", strconv.Itoa(node.ID), "--data-dir", node.DataDirectory, "--listen",
+			node.Address, "--peers", strings.Join(peers, ","))
 	}
 	return nodes, nil
 }
@@ -88,7 +91,8 @@ func (c *Cluster) defineStores() error {
 	credentials, layer := c.state.Credentials, c.state.BaseLayer
 	c.Info = Info{
 		S3Endpoint: "http://" + address, Region: simulatedRegion, Bucket: simulatedBucket,
-		AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey, QueueURL: "http://" + address + "/000000000000/" + simulatedQueue,
+		AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey,
+		QueueURL:     "http://" + address + "/000000000000/" + simulatedQueue,
 		StoreProfile: c.Config.StoreProfile, BaseLayer: layer, LostEventLog: control.LostEventLog(c.joinPath("lost-events")),
 	}
 	authority, err := c.openAuthority("store-ca")
@@ -107,13 +111,16 @@ func (c *Cluster) defineStores() error {
 	}
 	for _, store := range c.Stores {
 		store.Binary = binary
-		store.environment = []string{control.AccessKeyVariable + "=" + credentials.AccessKey, control.SecretKeyVariable + "=" + credentials.SecretKey}
+		store.environment = []string{
+			control.AccessKeyVariable + "=" + credentials.AccessKey, control.SecretKeyVariable + "=" + credentials.SecretKey,
+		}
 		// An older Config.Binary would refuse the flag.
 		store.environment = append(store.environment, "DUPLEXFS_STORE_LOST_EVENT_LOG="+string(c.Info.LostEventLog))
 		store.Args = append(store.Args, "--s3-listen", address, "--region", simulatedRegion, "--bucket", simulatedBucket,
 			"--queue", simulatedQueue, "--profile", c.Config.StoreProfile)
 		if layer.Count > 0 {
-			store.Args = append(store.Args, "--seed-objects", fmt.Sprint(layer.Count), "--seed", fmt.Sprint(layer.Seed), "--size-divisor", fmt.Sprint(layer.SizeDivisor))
+			store.Args = append(store.Args, "--seed-objects", fmt.Sprint(layer.Count), "--seed", fmt.Sprint(layer.Seed),
+				"--size-divisor", fmt.Sprint(layer.SizeDivisor))
 		}
 		store.Args = append(store.Args, c.Config.StoreArgs...)
 	}
@@ -138,7 +145,8 @@ func (c *Cluster) defineGateways() (err error) {
 		}
 		gateway.Args = append(gateway.Args, "--http-listen", gateway.HTTPAddress, "--s3-endpoint", c.Info.S3Endpoint,
 			"--region", c.Info.Region, "--bucket", c.Info.Bucket, "--prefix="+c.Info.Prefix, "--queue-url="+c.Info.QueueURL)
-		gateway.Args = append(gateway.Args, "--default-uid", strconv.Itoa(os.Getuid()), "--default-gid", strconv.Itoa(os.Getgid()))
+		gateway.Args = append(gateway.Args, "--default-uid", strconv.Itoa(os.Getuid()), "--default-gid",
+			strconv.Itoa(os.Getgid()))
 		err = c.defineNFS(gateway)
 		if err != nil {
 			return err

@@ -18,7 +18,9 @@ const (
 )
 
 // waitUntilReady polls checkReady. It fails at once, with the end of the log, if one of processes exits.
-func waitUntilReady(ctx context.Context, subject string, processes []*Process, checkReady func(context.Context) error) error {
+func waitUntilReady(
+	ctx context.Context, subject string, processes []*Process, checkReady func(context.Context) error,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
@@ -30,7 +32,8 @@ func waitUntilReady(ctx context.Context, subject string, processes []*Process, c
 		}
 		for _, process := range processes {
 			if !process.IsRunning() {
-				return fmt.Errorf("%s exited during startup; %s ends with:\n%s", process.Name, process.LogPath, process.ReadLogTail(20))
+				return fmt.Errorf("%s exited during startup; %s ends with:\n%s", process.Name, process.LogPath,
+					process.ReadLogTail(20))
 			}
 		}
 		if err := clock.Sleep(ctx, pollInterval); err != nil {
@@ -50,7 +53,8 @@ func (c *Cluster) WaitForBucketProbes(ctx context.Context) {
 	for _, gateway := range c.Gateways {
 		for {
 			err := gateway.checkEndpoint(ctx, "/debug/bucket-probe")
-			if err == nil || !strings.Contains(err.Error(), http.StatusText(http.StatusServiceUnavailable)) || clock.Sleep(ctx, pollInterval) != nil {
+			if err == nil || !strings.Contains(err.Error(), http.StatusText(http.StatusServiceUnavailable)) ||
+				clock.Sleep(ctx, pollInterval) != nil {
 				break
 			}
 		}

@@ -69,8 +69,9 @@ func loadState(config *Config) (*savedState, error) {
 		return nil, fmt.Errorf("%s has checksum %d, expected %d", path, state.Checksum, state.computeChecksum())
 	case cmp.Or(config.Gateways, state.Gateways) != state.Gateways, cmp.Or(config.Stores, state.Stores) != state.Stores,
 		cmp.Or(config.BaseLayer, state.BaseLayer) != state.BaseLayer:
-		return nil, fmt.Errorf("%s was created with %d gateways, %d stores and base layer %+v; use these values or a new directory",
-			config.Directory, state.Gateways, state.Stores, state.BaseLayer)
+		return nil,
+			fmt.Errorf("%s was created with %d gateways, %d stores and base layer %+v; use these values or a new directory",
+				config.Directory, state.Gateways, state.Stores, state.BaseLayer)
 	}
 	return state, nil
 }

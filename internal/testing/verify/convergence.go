@@ -44,7 +44,8 @@ func (r *run) waitForConvergence(ctx context.Context) (record *history.History, 
 		case len(violations) > 0:
 			r.report.LastDifference = violations[0].Message
 		case isLate:
-			r.report.addViolation(check.Convergence, fmt.Sprintf("the sides were first found equal after %.0f s", r.report.ConvergenceSeconds))
+			r.report.addViolation(check.Convergence,
+				fmt.Sprintf("the sides were first found equal after %.0f s", r.report.ConvergenceSeconds))
 		default:
 			return record, true
 		}
@@ -59,7 +60,9 @@ func (r *run) waitForConvergence(ctx context.Context) (record *history.History, 
 func (r *run) listWritesSince(start time.Duration) (differences []check.Violation) {
 	for _, operation := range r.recorder.GetHistory().Operations {
 		if operation.Kind == history.Write && operation.Call >= start {
-			differences = append(differences, check.Violation{Path: operation.Path, Message: operation.Path + " is not exported"})
+			differences = append(differences, check.Violation{
+				Path: operation.Path, Message: operation.Path + " is not exported",
+			})
 		}
 	}
 	return differences

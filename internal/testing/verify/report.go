@@ -148,7 +148,8 @@ func (r *Report) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "    %s\n", fault)
 	}
 	for _, violation := range r.Violations {
-		fmt.Fprintf(output, "  %s (1 of %d): %s\n", violation.Promise, r.ViolationCounts[violation.Promise], violation.Message)
+		fmt.Fprintf(output, "  %s (1 of %d): %s\n", violation.Promise, r.ViolationCounts[violation.Promise],
+			violation.Message)
 		for _, operation := range violation.Operations {
 			fmt.Fprintf(output, "    %s\n", operation)
 		}
@@ -180,7 +181,8 @@ func writeHistory(path string, report *Report, record *history.History) error {
 	}
 	for _, key := range slices.Sorted(maps.Keys(record.Final.Versions)) {
 		for _, version := range record.Final.Versions[key] {
-			fmt.Fprintf(&text, "bucket %s version=%s delete_marker=%t writes=%v\n", key, version.ID, version.IsDeleteMarker, version.Content.Writes)
+			fmt.Fprintf(&text, "bucket %s version=%s delete_marker=%t writes=%v\n", key, version.ID, version.IsDeleteMarker,
+				version.Content.Writes)
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(record.Final.Retained)) {

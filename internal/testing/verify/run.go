@@ -172,7 +172,9 @@ func (r *run) startClients(info *devcluster.Info) error {
 		return err
 	}
 	r.recorder, r.report.StartTime = history.NewRecorder(), time.Now()
-	r.reader = &stateReader{mounts: info.Mounts, rootDirectory: rootDirectory, bucket: s3client.New(info, rootDirectory+"/")}
+	r.reader = &stateReader{
+		mounts: info.Mounts, rootDirectory: rootDirectory, bucket: s3client.New(info, rootDirectory+"/"),
+	}
 	r.reader.retainedBucket = s3client.New(info, keymap.RetainedPrefix+rootDirectory+"/")
 	r.clients, err = workload.Start(workload.Config{
 		Seed: r.Seed, Names: r.Workloads, Mounts: info.Mounts, RootDirectory: rootDirectory,

@@ -41,7 +41,9 @@ func formatReport(report *Report) string {
 
 func requireSuccess(t *testing.T, report *Report) {
 	require.True(t, report.IsSuccessful(), formatReport(report))
-	for _, promise := range []check.Promise{check.Durability, check.Atomicity, check.Convergence, check.MonotonicReads, check.MutualExclusion} {
+	for _, promise := range []check.Promise{
+		check.Durability, check.Atomicity, check.Convergence, check.MonotonicReads, check.MutualExclusion,
+	} {
 		require.Positive(t, report.CheckCounts[promise], promise)
 	}
 }
@@ -98,7 +100,9 @@ func TestSeedSelectsOnlySettingsThatAreNotGiven(t *testing.T) {
 	config := Config{Seed: 33, HasVariants: true}
 	require.Equal(t, "--gateways=3 --idle-time=5m0s --gateway-arg=--eager-import-rate=0 --mount-arg=--timeout=3s",
 		config.applyVariant())
-	config = Config{Seed: 33, HasVariants: true, RequireNoErrors: true, IdleTime: time.Second, Cluster: devcluster.Config{Gateways: 4}}
+	config = Config{
+		Seed: 33, HasVariants: true, RequireNoErrors: true, IdleTime: time.Second, Cluster: devcluster.Config{Gateways: 4},
+	}
 	config.Cluster.GatewayArgs = []string{"--scan-rate=1"}
 	require.Equal(t, "--gateways=4 --idle-time=1s --gateway-arg=--scan-rate=1", config.applyVariant())
 	config = Config{Seed: 33, HasVariants: true, RequireNoErrors: true, IsIdleTimeSet: true}

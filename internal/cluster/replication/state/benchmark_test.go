@@ -17,7 +17,8 @@ import (
 func BenchmarkImports(b *testing.B) {
 	const partitionCount, directoryCount, importsPerCheckpoint = 12, 30_000, 30_000
 	store, _, err := Open(b.Context(), Config{
-		FS: vfs.Default, Directory: b.TempDir(), CacheBytes: 256 << 20, OverlayBytes: 32 << 20, OnFatalError: func(err error) { panic(err) },
+		FS: vfs.Default, Directory: b.TempDir(), CacheBytes: 256 << 20, OverlayBytes: 32 << 20,
+		OnFatalError: func(err error) { panic(err) },
 	})
 	require.NoError(b, err)
 	defer store.Close()

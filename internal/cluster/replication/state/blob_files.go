@@ -13,7 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Open reports a missing or truncated blob file as ErrCorrupted. Pebble 2.1.7 panics on one, and on any error that wraps its own.
+// Open reports a missing or truncated blob file as ErrCorrupted. Pebble 2.1.7 panics on one, and on any error that
+// wraps its own.
 func (f retryingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	if strings.HasSuffix(path, ".blob") {
 		if err := f.checkBlobFooter(path); errors.Is(err, fs.ErrNotExist) || pebble.IsCorruptionError(err) {
@@ -45,7 +46,8 @@ func (s *Store) checkBlobCount() error {
 	names, err := s.config.FS.List(s.config.Directory)
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".blob") })
 	// A compaction can replace files during the listing.
-	if metrics := s.database.Metrics(); err == nil && uint64(len(names)) < liveCount && metrics.Compact.Count+metrics.Compact.NumInProgress == 0 {
+	if metrics := s.database.Metrics(); err == nil && uint64(len(names)) < liveCount &&
+		metrics.Compact.Count+metrics.Compact.NumInProgress == 0 {
 		return fmt.Errorf("%w: %d of %d blob files exist", ErrCorrupted, len(names), liveCount)
 	}
 	return err

@@ -25,7 +25,9 @@ func (p iteratorPool) acquire(partition uint32) *pebble.Iterator {
 	}
 	bounds := getKeyRange(partition)
 	// Most lookups that miss the read cache are for absent keys, so the filters of the last level pay off.
-	iterator, err := p.store.database.NewIter(&pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End, UseL6Filters: true})
+	iterator, err := p.store.database.NewIter(&pebble.IterOptions{
+		LowerBound: bounds.Start, UpperBound: bounds.End, UseL6Filters: true,
+	})
 	p.store.failOnError(err)
 	return iterator
 }

@@ -9,7 +9,8 @@ import (
 
 // A write set is a sequence of: key length u32 | literal length u32 | flags u8 | key | literal | optional span.
 // The flags are the presence before the write, and flagHasSpan. The value is the literal with the span inserted.
-// A span refers to the log entry, which already has the bytes of a save: literal offset u32 | entry offset u32 | length u32.
+// A span refers to the log entry, which already has the bytes of a save: literal offset u32 | entry offset u32 | length
+// u32.
 const (
 	writeHeaderBytes = 9
 	flagHasSpan      = 0x80
@@ -29,7 +30,8 @@ func findSpan(value, entry []byte, searchOffset int) span {
 		return span{}
 	}
 	start := len(value) / 2
-	index := bytes.Index(entry[searchOffset:min(len(entry), searchOffset+maxSpanSearchBytes)], value[start:][:spanBlockBytes])
+	index := bytes.Index(entry[searchOffset:min(len(entry), searchOffset+maxSpanSearchBytes)],
+		value[start:][:spanBlockBytes])
 	if index < 0 {
 		return span{}
 	}
@@ -74,8 +76,10 @@ func AppendWrites(encoded []byte, txn kv.Txn, entry []byte) []byte {
 		if shared.length > 0 {
 			flags, searchOffset = flags|flagHasSpan, shared.entryOffset+shared.length
 		}
-		encoded = append(append(appendUint32s(encoded, len(write.key), len(write.value)-shared.length), byte(flags)), write.key...)
-		encoded = append(append(encoded, write.value[:shared.valueOffset]...), write.value[shared.valueOffset+shared.length:]...)
+		encoded = append(append(appendUint32s(encoded, len(write.key), len(write.value)-shared.length), byte(flags)),
+			write.key...)
+		encoded = append(append(encoded, write.value[:shared.valueOffset]...),
+			write.value[shared.valueOffset+shared.length:]...)
 		if shared.length > 0 {
 			encoded = appendUint32s(encoded, shared.valueOffset, shared.entryOffset, shared.length)
 		}
@@ -90,7 +94,9 @@ func ApplyWrites(txn kv.Txn, encoded, entry []byte) {
 	for t := txn.(*transaction); len(encoded) > 0; {
 		keyEnd := writeHeaderBytes + readUint32(0)
 		literalEnd := keyEnd + readUint32(4)
-		flags, key, literal := presence(encoded[writeHeaderBytes-1]), encoded[writeHeaderBytes:keyEnd], encoded[keyEnd:literalEnd]
+		flags := presence(encoded[writeHeaderBytes-1])
+		key := encoded[writeHeaderBytes:keyEnd]
+		literal := encoded[keyEnd:literalEnd]
 		var value []byte
 		if encoded = encoded[literalEnd:]; flags&flagHasSpan != 0 {
 			pieces := [][]byte{literal[:readUint32(0)], entry[readUint32(4):][:readUint32(8)], literal[readUint32(0):]}

@@ -58,7 +58,9 @@ func TestRecoveryReturnsExactlyTheWrittenBatches(t *testing.T) {
 			"commit": func(t *rapid.T) {
 				first, _ := log.GetSegmentRange()
 				commitBatch(t, log)
-				durable = slices.DeleteFunc(append(durable, open...), func(record storedRecord) bool { return record.location.Segment < first })
+				durable = slices.DeleteFunc(append(durable, open...), func(record storedRecord) bool {
+					return record.location.Segment < first
+				})
 				open, durableRegisters = nil, maps.Clone(registers)
 				reader := log.NewReader()
 				defer reader.Close()

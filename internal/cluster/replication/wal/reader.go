@@ -33,7 +33,8 @@ func (r *Reader) Read(location Location) ([]byte, error) {
 		return nil, fmt.Errorf("read segment %d at offset %d: %w", location.Segment, location.Offset, err)
 	}
 	if crc32.Checksum(record, castagnoli) != location.checksum {
-		return nil, fmt.Errorf("%w: checksum mismatch in segment %d at offset %d", ErrCorrupted, location.Segment, location.Offset)
+		return nil, fmt.Errorf("%w: checksum mismatch in segment %d at offset %d", ErrCorrupted, location.Segment,
+			location.Offset)
 	}
 	return record, nil
 }

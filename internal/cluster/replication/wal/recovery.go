@@ -104,7 +104,8 @@ func (r *recovery) replaySegment(segment uint32) error {
 			offset += blockBytes
 			continue
 		case header.version > version.Cluster:
-			return fmt.Errorf("it was written by cluster version %d, and this build has version %d", header.version, version.Cluster)
+			return fmt.Errorf("it was written by cluster version %d, and this build has version %d", header.version,
+				version.Cluster)
 		case offset != intactBytes:
 			return fmt.Errorf("%w: invalid batch at offset %d", ErrCorrupted, intactBytes)
 		case r.sequence != 0 && header.sequence != r.sequence+1:

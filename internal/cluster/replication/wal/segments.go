@@ -52,7 +52,8 @@ func (s *segmentFiles) write(segment uint32, offset int, data []byte) error {
 	if _, err := s.current.WriteAt(data, int64(offset)); err != nil {
 		return err
 	}
-	if end := int64(offset + len(data)); end > s.currentBytes && len(data) <= maxSmallBatchBytes && disk.CheckReserve(s.fs, s.directory, zeroFillBytes) == nil {
+	if end := int64(offset + len(data)); end > s.currentBytes && len(data) <= maxSmallBatchBytes &&
+		disk.CheckReserve(s.fs, s.directory, zeroFillBytes) == nil {
 		zeros := getZeros()[:max(0, min(zeroFillBytes, int64(s.segmentBytes)-end))]
 		if _, err := s.current.WriteAt(zeros, end); err != nil {
 			return err

@@ -69,7 +69,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	c := &Cluster{Authority: authority, t: t, options: options, directory: t.TempDir(), running: map[membership.NodeID]*runningNode{}}
+	c := &Cluster{
+		Authority: authority, t: t, options: options, directory: t.TempDir(), running: map[membership.NodeID]*runningNode{},
+	}
 	for range cmp.Or(options.NodeCount, 3) {
 		id := c.allocateNode()
 		c.peers = append(c.peers, fmt.Sprintf("%d=%s", id, c.addresses[id-1]))
@@ -99,7 +101,8 @@ func (c *Cluster) allocateNode() membership.NodeID {
 	defer c.mutex.Unlock()
 	c.addresses = append(c.addresses, fmt.Sprintf("127.0.0.1:%d", address.(*unix.SockaddrInet4).Port))
 	id := membership.NodeID(len(c.addresses))
-	require.NoError(c.t, c.Authority.IssueDirectory(pki.Identity{Role: pki.RoleNode, Name: GetNodeName(id), NodeID: id}, c.getPath(id, "tls")))
+	require.NoError(c.t,
+		c.Authority.IssueDirectory(pki.Identity{Role: pki.RoleNode, Name: GetNodeName(id), NodeID: id}, c.getPath(id, "tls")))
 	return id
 }
 

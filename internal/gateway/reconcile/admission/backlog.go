@@ -17,7 +17,8 @@ import (
 // neither the exports nor the saves of small files.
 type SizeClass uint8
 
-// The size classes. ClassLarge is the first of four, so that a save waits for no file of over 16 times its size below 4 TiB.
+// The size classes. ClassLarge is the first of four, so that a save waits for no file of over 16 times its size below 4
+// TiB.
 const (
 	ClassSmall SizeClass = iota
 	ClassMedium

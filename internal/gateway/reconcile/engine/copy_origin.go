@@ -18,8 +18,9 @@ const (
 	vacantNameLifetime = 24 * time.Hour
 )
 
-// addOriginalVersions lets source, if it is a new conflict copy without an object, inherit from the last versions of its original name.
-// Each gives it its encryption. Only the one that it was made from gives it more, since the tags of another can grant access.
+// addOriginalVersions lets source, if it is a new conflict copy without an object, inherit from the last versions of
+// its original name. Each gives it its encryption. Only the one that it was made from gives it more, since the tags of
+// another can grant access.
 func (e *Engine) addOriginalVersions(ctx context.Context, source *namespace.ExportSource) error {
 	if source.Sync.OriginalKey == "" {
 		return nil
@@ -50,7 +51,9 @@ func (e *Engine) addOriginalVersions(ctx context.Context, source *namespace.Expo
 // findExportedBase returns the index of the first export in versions that has the size of base, or -1. base may be nil.
 // An object write never matches, since a save that is based on one names its version. If base.IsReplaced, neither
 // does an export after the last object write, which has the metadata of that write.
-func (e *Engine) findExportedBase(ctx context.Context, base *namespace.OriginalBase, versions []model.ObjectRef) (int, error) {
+func (e *Engine) findExportedBase(
+	ctx context.Context, base *namespace.OriginalBase, versions []model.ObjectRef,
+) (int, error) {
 	if base == nil || base.Size == 0 {
 		return -1, nil
 	}

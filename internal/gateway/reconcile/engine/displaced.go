@@ -17,10 +17,12 @@ type PointerStore interface {
 // describeDisplacement completes intent, which writes source to the key of state.
 func describeDisplacement(intent *keytable.Intent, state keyState, source *namespace.ExportSource) {
 	record := &state.Record
-	isOwner := source.Sync.RefersTo(state.Name, record.Base.ID) || namespace.HasPredecessor(source.Predecessors, state.Name, record.Base.ID) ||
+	isOwner := source.Sync.RefersTo(state.Name, record.Base.ID) ||
+		namespace.HasPredecessor(source.Predecessors, state.Name, record.Base.ID) ||
 		!intent.IsDelete() && record.History != nil && record.History.Inode == source.File.Inode
 	intent.DisplacesBase = record.Base.Size > 0 && record.IsBaseNeeded() && !isOwner
-	if version := source.Sync.Source; version != nil && version.Key == state.Name && record.FindDisplaced(version.Version) != nil {
+	if version := source.Sync.Source; version != nil && version.Key == state.Name &&
+		record.FindDisplaced(version.Version) != nil {
 		intent.ReturnedVersion = version.Version
 	}
 }

@@ -52,8 +52,11 @@ func (e *Engine) getExportMetadata(ctx context.Context, key string, version mode
 	return exportMetadata{id, replaced}, err
 }
 
-// prefetchExportMetadata caches the metadata of the versions in history at whose index isNeeded is true. The caller meets any error again.
-func (e *Engine) prefetchExportMetadata(ctx context.Context, key string, history []historyItem, isNeeded func(index int) bool) {
+// prefetchExportMetadata caches the metadata of the versions in history at whose index isNeeded is true. The caller
+// meets any error again.
+func (e *Engine) prefetchExportMetadata(
+	ctx context.Context, key string, history []historyItem, isNeeded func(index int) bool,
+) {
 	if e.exportMetadata == nil || len(history) < 3 {
 		return
 	}

@@ -34,7 +34,9 @@ func (e *Engine) readHistory(ctx context.Context, key string, versions ...model.
 	var history []historyItem
 	remainingCount := len(versions)
 	err := e.Store.ScanHistory(ctx, key, func(version *bucket.Version) bool {
-		history = append(history, historyItem{keytable.NewVersion(&version.ObjectRef), version.IsDeleteMarker, version.LastModified})
+		history = append(history, historyItem{
+			keytable.NewVersion(&version.ObjectRef), version.IsDeleteMarker, version.LastModified,
+		})
 		if slices.Contains(versions, version.Version) {
 			remainingCount--
 		}
@@ -89,8 +91,8 @@ func (e *Engine) resolveIntent(ctx context.Context, state keyState) error {
 	return e.finishWrite(ctx, state, outcome)
 }
 
-// isIntentOvertaken reports whether an earlier leader sent the write of state, and the current object fails its condition.
-// Imports then need not wait. Exports do, because they can restore that condition.
+// isIntentOvertaken reports whether an earlier leader sent the write of state, and the current object fails its
+// condition. Imports then need not wait. Exports do, because they can restore that condition.
 func (e *Engine) isIntentOvertaken(ctx context.Context, state keyState) bool {
 	if state.hasSentWrite { // The next Key would lack this SettleTime.
 		return false
@@ -143,13 +145,16 @@ func isMultipartETag(etag string) bool { return strings.Contains(etag, "-") }
 
 // auditVersions recovers each of announced that lies directly below a gateway write which did not
 // mean to replace it. S3 permits that if the ETags are equal or the version is a multipart upload.
-func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []model.VersionID, current model.VersionID) error {
+func (e *Engine) auditVersions(
+	ctx context.Context, state keyState, announced []model.VersionID, current model.VersionID,
+) error {
 	if state.Record.History == nil || failpoint.IsDisabled(failpoint.Audit) {
 		return nil
 	}
 	suspects := slices.DeleteFunc(slices.Clone(announced), func(version model.VersionID) bool {
 		last := state.Record.LastImport
-		return version == current || state.Record.Knows(version) || last != nil && version == last.Version && version != bucket.NullVersion
+		return version == current || state.Record.Knows(version) ||
+			last != nil && version == last.Version && version != bucket.NullVersion
 	})
 	if len(suspects) == 0 {
 		return nil
@@ -178,7 +183,8 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 		}
 		if isShadowed && err == nil {
 			mode := keytable.ImportShadowed
-			if deletion := state.Record.History.FindBurial(above.ID, suspect.ID); deletion != nil && index == 1 && !deletion.IsInferred {
+			if deletion := state.Record.History.FindBurial(above.ID, suspect.ID); deletion != nil && index == 1 &&
+				!deletion.IsInferred {
 				mode, err = e.selectBurialMode(ctx, state.Name, deletion.IsDeleteOf, suspect.ID)
 			}
 			if err != nil {
@@ -193,9 +199,11 @@ func (e *Engine) auditVersions(ctx context.Context, state keyState, announced []
 	return err
 }
 
-// selectBurialMode gives suspect its name back only if it is newer than the version that isReplaced selects. If a client
-// has permanently deleted that version, suspect can be any older one.
-func (e *Engine) selectBurialMode(ctx context.Context, key string, isReplaced func(model.VersionID) bool, suspect model.VersionID) (keytable.ImportMode, error) {
+// selectBurialMode gives suspect its name back only if it is newer than the version that isReplaced selects. If a
+// client has permanently deleted that version, suspect can be any older one.
+func (e *Engine) selectBurialMode(
+	ctx context.Context, key string, isReplaced func(model.VersionID) bool, suspect model.VersionID,
+) (keytable.ImportMode, error) {
 	mode, isBelowSuspect := keytable.ImportShadowed, false
 	err := e.Store.ScanHistory(ctx, key, func(version *bucket.Version) bool {
 		if isBelowSuspect && isReplaced(version.Version) {
@@ -216,7 +224,9 @@ func (e *Engine) isRefusalOverdue(key *Key, err error) bool {
 	return e.Clock.Now() >= key.auditDeadline
 }
 
-func (e *Engine) isShadowedBy(ctx context.Context, state keyState, above historyItem, suspect keytable.Version) (bool, error) {
+func (e *Engine) isShadowedBy(
+	ctx context.Context, state keyState, above historyItem, suspect keytable.Version,
+) (bool, error) {
 	if above.isMarker {
 		if state.Record.History.FindBurial(above.ID, suspect.ID) != nil {
 			return true, nil
@@ -230,13 +240,16 @@ func (e *Engine) isShadowedBy(ctx context.Context, state keyState, above history
 	if isRetry, err := e.isRetryBelowLateWrite(ctx, state, suspect, above.ID); err != nil || isRetry {
 		return false, err
 	}
-	if isOriginal, err := e.isOriginalExport(ctx, state.Name, above.Version, export); err != nil || isOriginal || !isMultipartETag(suspect.ETag) || suspect.ETag == above.ETag {
+	if isOriginal, err := e.isOriginalExport(ctx, state.Name, above.Version, export); err != nil || isOriginal ||
+		!isMultipartETag(suspect.ETag) || suspect.ETag == above.ETag {
 		return isOriginal, err
 	}
 	return e.canBeRepeatedExport(ctx, state.Name, above.Version, export)
 }
 
-func (e *Engine) recoverVersion(ctx context.Context, key *Key, version model.VersionID, mode keytable.ImportMode) error {
+func (e *Engine) recoverVersion(
+	ctx context.Context, key *Key, version model.VersionID, mode keytable.ImportMode,
+) error {
 	state, err := e.readSettledState(ctx, key)
 	if err != nil {
 		return err
@@ -278,7 +291,8 @@ func (e *Engine) RenewUploadTombstones(ctx context.Context, shard statemachine.S
 // renewTombstone restarts the lifetime of the record of key, if the gateway has deleted that key.
 func (e *Engine) renewTombstone(ctx context.Context, key string) error {
 	reply, err := e.getRecord(ctx, key)
-	if err != nil || reply.Record.History == nil || reply.Record.Base.Exists() || reply.Record.Generation == reply.Generation {
+	if err != nil || reply.Record.History == nil || reply.Record.Base.Exists() ||
+		reply.Record.Generation == reply.Generation {
 		return err
 	}
 	// Any transition that invalidates this one renews the tombstone too.

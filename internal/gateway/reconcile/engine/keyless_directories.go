@@ -32,7 +32,9 @@ func (e *Engine) ListKeylessSubdirectories(ctx context.Context, id model.InodeID
 		}
 	}
 	if len(idsByPrefix) > 0 {
-		err = e.visitObjectPages(ctx, bucket.ListRequest{Prefix: directory.Prefix, Delimiter: "/"}, func(page *bucket.Page) bool {
+		err = e.visitObjectPages(ctx, bucket.ListRequest{
+			Prefix: directory.Prefix, Delimiter: "/",
+		}, func(page *bucket.Page) bool {
 			for _, prefix := range page.Prefixes {
 				delete(idsByPrefix, prefix)
 			}
@@ -48,7 +50,8 @@ func (e *Engine) HasKeys(ctx context.Context, prefix string) (bool, error) {
 	return len(keys) > 0, err
 }
 
-// DropPrunedSubdirectories removes from the resolver's cache the subdirectories of parent that were pruned, which recalls no lease.
+// DropPrunedSubdirectories removes from the resolver's cache the subdirectories of parent that were pruned, which
+// recalls no lease.
 func (e *Engine) DropPrunedSubdirectories(ctx context.Context, parent model.InodeID) error {
 	// An absent name is never cached, and each reply lists the changed directories of its shard.
 	_, err := e.LookupName(ctx, model.Location{Directory: parent, Name: "."})

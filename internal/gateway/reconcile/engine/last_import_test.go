@@ -17,7 +17,9 @@ func TestLastImportsOfRemovedKeysNeverExpire(t *testing.T) {
 	w, shard := newWorld(settings{}), keytable.GetShard("a", shardCount)
 	countRowsAfter := func(generationCount int) (rowCount int) {
 		for range generationCount {
-			request := keytable.Reclamation{Generation: mustCall(w, keytable.GetStatistics.Operation, shard, &wire.Empty{}).Generation + 1}
+			request := keytable.Reclamation{
+				Generation: mustCall(w, keytable.GetStatistics.Operation, shard, &wire.Empty{}).Generation + 1,
+			}
 			for isDone := false; !isDone; isDone = request.After == "" {
 				request.After = mustCall(w, keytable.Reclaim.Operation, shard, &request).After
 			}

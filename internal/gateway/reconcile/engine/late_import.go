@@ -12,7 +12,8 @@ import (
 )
 
 // The import of an object that is already deleted can commit between the check of a directory and its rename.
-// So the call examines the directory again before it returns, when each delete that it finds can still count as earlier.
+// So the call examines the directory again before it returns, when each delete that it finds can still count as
+// earlier.
 
 // maxDropAttemptCount allows for an export that changes the source of a file between the check and its command.
 const maxDropAttemptCount = 3

@@ -16,7 +16,9 @@ import (
 // that a late delete can have removed is kept as a conflict copy.
 
 // identifyLateWrite returns nil unless object, which may be nil, is an abandoned write of the gateway.
-func (e *Engine) identifyLateWrite(ctx context.Context, state keyState, object *bucket.Object) (*keytable.LateWrite, error) {
+func (e *Engine) identifyLateWrite(
+	ctx context.Context, state keyState, object *bucket.Object,
+) (*keytable.LateWrite, error) {
 	for _, write := range state.Record.Abandoned {
 		if write.DeletedETag != "" {
 			continue
@@ -48,7 +50,9 @@ func (e *Engine) adoptLateWrite(ctx context.Context, state keyState, late *keyta
 
 // findHiddenVersion returns the version that would be current without late and the abandoned writes
 // directly below it, or nil.
-func (e *Engine) findHiddenVersion(ctx context.Context, state keyState, late *keytable.LateWrite) (*bucket.Object, error) {
+func (e *Engine) findHiddenVersion(
+	ctx context.Context, state keyState, late *keytable.LateWrite,
+) (*bucket.Object, error) {
 	history, err := e.readHistory(ctx, state.Name, late.Version.ID, state.Record.GetCurrent().ID)
 	if err != nil {
 		return nil, err
@@ -70,7 +74,9 @@ func (e *Engine) findHiddenVersion(ctx context.Context, state keyState, late *ke
 
 // canLateDeleteShadow reports whether marker, which is directly above version, can be an abandoned
 // write. A multipart upload can rank between that marker and the version that its condition named.
-func (e *Engine) canLateDeleteShadow(ctx context.Context, state keyState, marker model.VersionID, version keytable.Version) (bool, error) {
+func (e *Engine) canLateDeleteShadow(
+	ctx context.Context, state keyState, marker model.VersionID, version keytable.Version,
+) (bool, error) {
 	deletes := slices.DeleteFunc(slices.Clone(state.Record.Abandoned), func(write keytable.AbandonedWrite) bool {
 		return write.DeletedETag == "" || write.DeletedETag != version.ETag && !isMultipartETag(version.ETag)
 	})
@@ -103,7 +109,9 @@ func (e *Engine) canBeLateDelete(ctx context.Context, state keyState) (bool, err
 }
 
 // examineVersion returns a version of the key, or nil, and whether it is an abandoned write.
-func (e *Engine) examineVersion(ctx context.Context, state keyState, version model.VersionID) (object *bucket.Object, isLate bool, err error) {
+func (e *Engine) examineVersion(
+	ctx context.Context, state keyState, version model.VersionID,
+) (object *bucket.Object, isLate bool, err error) {
 	if object, err = e.headListedObject(ctx, state.Name, version); err != nil {
 		return nil, false, err
 	}
@@ -112,7 +120,9 @@ func (e *Engine) examineVersion(ctx context.Context, state keyState, version mod
 }
 
 // isRetryBelowLateWrite reports whether version is an export, and above an abandoned write that it overtook.
-func (e *Engine) isRetryBelowLateWrite(ctx context.Context, state keyState, version keytable.Version, above model.VersionID) (bool, error) {
+func (e *Engine) isRetryBelowLateWrite(
+	ctx context.Context, state keyState, version keytable.Version, above model.VersionID,
+) (bool, error) {
 	if len(state.Record.Abandoned) == 0 {
 		return false, nil
 	}
@@ -126,8 +136,9 @@ func (e *Engine) isRetryBelowLateWrite(ctx context.Context, state keyState, vers
 	return e.isOriginalExport(ctx, state.Name, version, export)
 }
 
-// importHiddenChange precedes an export. An abandoned write can have hidden a delete and restored the ETag of the last known
-// version, so that the condition of the export holds. If the current version is another one, it imports the key and fails with errChanged.
+// importHiddenChange precedes an export. An abandoned write can have hidden a delete and restored the ETag of the last
+// known version, so that the condition of the export holds. If the current version is another one, it imports the key
+// and fails with errChanged.
 func (e *Engine) importHiddenChange(ctx context.Context, state keyState) error {
 	known := state.Record.GetCurrent()
 	canRestoreETag := func(write keytable.AbandonedWrite) bool {

@@ -10,7 +10,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 )
 
-// runWithLateWrite runs program until both sides have converged. It returns a function that applies the first bucket write, which has timed out.
+// runWithLateWrite runs program until both sides have converged. It returns a function that applies the first bucket
+// write, which has timed out.
 func runWithLateWrite(t *testing.T, w *world, program string) (applyWrite func()) {
 	holder := &lateWriteHolder{bucket: w.bucket}
 	w.chooser = holder

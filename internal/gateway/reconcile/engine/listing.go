@@ -87,12 +87,16 @@ func makeListedObject(page *bucket.Page, index int) bucketsync.ListedObject {
 
 // applyListings runs namespace.ApplyListings for directories that have one home.
 func (e *Engine) applyListings(ctx context.Context, generation uint64, listings ...bucketsync.Listing) error {
-	batch := &bucketsync.ListingBatch{Listings: listings, StoreTime: e.Store.GetTime().UnixNano(), Generation: generation, Attributes: e.Defaults.File}
+	batch := &bucketsync.ListingBatch{
+		Listings: listings, StoreTime: e.Store.GetTime().UnixNano(), Generation: generation, Attributes: e.Defaults.File,
+	}
 	_, err := bucketsync.ApplyListings.Call(ctx, e.Caller, listings[0].Directory.Home(), batch)
 	return err
 }
 
-func (e *Engine) extendCoverage(ctx context.Context, directory *namespace.Directory, coverage namespace.Coverage) error {
+func (e *Engine) extendCoverage(
+	ctx context.Context, directory *namespace.Directory, coverage namespace.Coverage,
+) error {
 	if directory.Covers(coverage) {
 		return nil
 	}

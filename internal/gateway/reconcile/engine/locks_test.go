@@ -87,7 +87,8 @@ func (w *world) checkLocks() {
 // within a generation, and no event or scan is more than one generation of tombstones late.
 func (m mount) reclaimRecords() error {
 	for holder := m.holder; holder != nil; {
-		result, err := namespace.GetFile.Call(background, m.engine.Caller, holder.file.Location.Directory.Home(), &namespace.FileQuery{File: holder.file})
+		result, err := namespace.GetFile.Call(background, m.engine.Caller, holder.file.Location.Directory.Home(),
+			&namespace.FileQuery{File: holder.file})
 		if err != nil || result.Step != namespace.StepRetry {
 			break
 		}

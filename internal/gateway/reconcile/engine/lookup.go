@@ -178,17 +178,22 @@ func (e *Engine) fillMetadata(ctx context.Context, entries []bucketsync.EntrySum
 // fillListedMetadata is fillMetadata for a listing, which must not fail with one key. An entry whose
 // HEAD fails stays unreadable, and its key is checked in the background, where it is reported if it keeps failing.
 func (e *Engine) fillListedMetadata(ctx context.Context, entries []bucketsync.EntrySummary) error {
-	return e.fillMetadataFrom(ctx, entries, func(ctx context.Context, entry *bucketsync.EntrySummary) (*bucket.Object, error) {
-		object, err := e.headSource(ctx, entry)
-		if failure, isFailure := errors.AsType[*bucket.Error](err); isFailure && status.Is(err, status.Unavailable) && ctx.Err() == nil {
-			e.QueueImport(forceKey(failure.Subject))
-			return &bucket.Object{Refusal: err}, nil
-		}
-		return object, err
-	})
+	return e.fillMetadataFrom(ctx, entries,
+		func(ctx context.Context, entry *bucketsync.EntrySummary) (*bucket.Object, error) {
+			object, err := e.headSource(ctx, entry)
+			if failure, isFailure := errors.AsType[*bucket.Error](err); isFailure && status.Is(err, status.Unavailable) &&
+				ctx.Err() == nil {
+				e.QueueImport(forceKey(failure.Subject))
+				return &bucket.Object{Refusal: err}, nil
+			}
+			return object, err
+		})
 }
 
-func (e *Engine) fillMetadataFrom(ctx context.Context, entries []bucketsync.EntrySummary, head func(context.Context, *bucketsync.EntrySummary) (*bucket.Object, error)) error {
+func (e *Engine) fillMetadataFrom(
+	ctx context.Context, entries []bucketsync.EntrySummary,
+	head func(context.Context, *bucketsync.EntrySummary) (*bucket.Object, error),
+) error {
 	entries = slices.DeleteFunc(entries, func(entry bucketsync.EntrySummary) bool { return !entry.NeedsMetadata })
 	objects := make([]*bucket.Object, len(entries))
 	err := e.runConcurrently(ctx, len(entries), metadataConcurrency, func(ctx context.Context, index int) (err error) {
@@ -219,12 +224,14 @@ func (e *Engine) headSource(ctx context.Context, entry *bucketsync.EntrySummary)
 			return nil, err
 		}
 	}
-	source := cmp.Or(entry.Sync.Source, entry.Sync.Replaced) // The conflict copy of an object has no Source before its export.
+	// The conflict copy of an object has no Source before its export.
+	source := cmp.Or(entry.Sync.Source, entry.Sync.Replaced)
 	if source == nil {
 		return nil, nil
 	}
 	object, err := e.headListedObject(ctx, source.Key, source.Version)
-	if object != nil && !isVersion(object, source) { // Either a client has overwritten the version null, or a proxy has answered.
+	// Either a client has overwritten the version null, or a proxy has answered.
+	if object != nil && !isVersion(object, source) {
 		err = e.Store.ConfirmObject(ctx, object)
 	}
 	return object, err

@@ -25,9 +25,11 @@ func (e *Engine) RejectMarkers(ctx context.Context, id model.InodeID, refusal er
 	return checkDirectory(ctx, id)
 }
 
-// CheckMovedSubdirectories calls checkKey with the key, without its slash, that each directory below id would have if id had prefix.
-// It skips those below a prefix without any version. id is imported.
-func (e *Engine) CheckMovedSubdirectories(ctx context.Context, id model.InodeID, prefix string, checkKey func(context.Context, string) error) error {
+// CheckMovedSubdirectories calls checkKey with the key, without its slash, that each directory below id would have if
+// id had prefix. It skips those below a prefix without any version. id is imported.
+func (e *Engine) CheckMovedSubdirectories(
+	ctx context.Context, id model.InodeID, prefix string, checkKey func(context.Context, string) error,
+) error {
 	subtree := e.NewSubtreeImport()
 	var checkChildren func(context.Context, model.InodeID, string) error
 	checkChildren = func(ctx context.Context, id model.InodeID, prefix string) error {

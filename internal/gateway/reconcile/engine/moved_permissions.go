@@ -30,7 +30,8 @@ func formatBoundary(key string, source *namespace.ExportSource, replaced model.V
 // HistoryBoundary finds the version at which a search for kept permissions ends.
 type HistoryBoundary struct{ items []string }
 
-// AddVersion takes the versions of one key, newest first. It reports whether object, which may be nil, is another file's.
+// AddVersion takes the versions of one key, newest first. It reports whether object, which may be nil, is another
+// file's.
 func (b *HistoryBoundary) AddVersion(object *bucket.Object) (isBeyond bool) {
 	if object == nil {
 		return false

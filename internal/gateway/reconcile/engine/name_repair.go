@@ -73,7 +73,9 @@ func (e *Engine) confirmCheckingImport(location model.Location, current *bucket.
 
 // CheckOtherKeys imports what the bucket has for the name at location, whose entry has kind: the prefix
 // beside a file, or the key beside a directory and its marker. It reports whether a directory has no key left.
-func (e *Engine) CheckOtherKeys(ctx context.Context, location model.Location, kind model.Kind) (isKeyless bool, err error) {
+func (e *Engine) CheckOtherKeys(
+	ctx context.Context, location model.Location, kind model.Kind,
+) (isKeyless bool, err error) {
 	directory, err := e.GetCurrentDirectory(ctx, location.Directory)
 	if err != nil {
 		return false, err
@@ -135,8 +137,9 @@ func (e *Engine) CheckOwnKey(ctx context.Context, location model.Location, needs
 	return e.importIfDifferent(ctx, key, true)
 }
 
-// importIfDifferent imports key unless its record has the current version. Without mayExist the key is known to be absent.
-// It leaves a key with a write in progress alone, since the worker of that write imports any version that makes it fail.
+// importIfDifferent imports key unless its record has the current version. Without mayExist the key is known to be
+// absent. It leaves a key with a write in progress alone, since the worker of that write imports any version that makes
+// it fail.
 func (e *Engine) importIfDifferent(ctx context.Context, key string, mayExist bool) error {
 	reply, err := e.getRecord(ctx, key)
 	if err != nil || reply.Record.Intent != nil {

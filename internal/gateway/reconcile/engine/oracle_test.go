@@ -47,7 +47,8 @@ type oracle struct {
 	renamedToken string
 	// racingCopies holds the copies in place of exports that a PUT replaced within their window. Their bytes must survive.
 	racingCopies map[*modelVersion]bool
-	// repeatedTokens holds the tokens that a repeated request wrote over themselves. They can survive, but only as a conflict copy.
+	// repeatedTokens holds the tokens that a repeated request wrote over themselves. They can survive, but only as a
+	// conflict copy.
 	repeatedTokens map[string]bool
 	// copyableTokens holds the other replaced tokens that can survive only as a conflict copy.
 	copyableTokens map[string]bool
@@ -65,9 +66,11 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, etags: map[string]string{"": "empty"}, saved: map[string]bool{},
 		replacedFiles: map[string]bool{}, replacedObjects: map[string]bool{}, foreignVersions: map[*modelVersion]bool{},
-		ambiguousTokens: map[string]bool{}, racingTokens: map[string]bool{}, racingCopies: map[*modelVersion]bool{}, repeatedTokens: map[string]bool{},
+		ambiguousTokens: map[string]bool{}, racingTokens: map[string]bool{}, racingCopies: map[*modelVersion]bool{},
+		repeatedTokens: map[string]bool{},
 		retainedTokens: map[string]bool{}, windowTokens: map[string]bool{}, saveTimes: map[string]time.Duration{},
-		copyableTokens: map[string]bool{}, settledTokens: map[string]bool{}, creations: map[string]int{}, imports: map[string]*modelVersion{},
+		copyableTokens: map[string]bool{}, settledTokens: map[string]bool{}, creations: map[string]int{},
+		imports: map[string]*modelVersion{},
 	}
 }
 
@@ -90,12 +93,14 @@ func (o *oracle) recordShadowedWrite(token string, above *modelVersion) {
 	if history := o.world.bucket.histories[above.Key]; len(history) > 1 {
 		o.saved[history[1].token] = false // the upload now supersedes it in the history
 		delete(o.racingCopies, history[1])
-		for index := 1; history[index].isLate && index+1 < len(history); index++ { // A late write stands for the version that it hides.
+		// A late write stands for the version that it hides.
+		for index := 1; history[index].isLate && index+1 < len(history); index++ {
 			if hidden := history[index+1]; hidden.token != above.token && (o.foreignVersions[hidden] || hidden.exportTime == 0) {
 				o.replacedObjects[hidden.token], o.copyableTokens[hidden.token] = true, true
 			}
 		}
-		if save := o.getRecord(above.Key).Save; save != nil && save.MayOverlapUpload && !o.foreignVersions[history[1]] { // It can have begun during that export.
+		// It can have begun during that export.
+		if save := o.getRecord(above.Key).Save; save != nil && save.MayOverlapUpload && !o.foreignVersions[history[1]] {
 			o.copyableTokens[history[1].token] = true
 		}
 	}
@@ -120,7 +125,9 @@ func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 		o.racingCopies[current] = true
 	}
 	// A repair that gives a key its object client's bytes back is no save.
-	isRepair := !o.hasRename && slices.ContainsFunc(history, func(version *modelVersion) bool { return version.token == token && o.foreignVersions[version] })
+	isRepair := !o.hasRename && slices.ContainsFunc(history, func(version *modelVersion) bool {
+		return version.token == token && o.foreignVersions[version]
+	})
 	if !isInWindow || !isPlainPut || o.foreignVersions[current] || isRepair {
 		o.replacedObjects[token] = true
 	} else {
@@ -128,8 +135,8 @@ func (o *oracle) recordReplacement(current *modelVersion, isPlainPut bool) {
 	}
 }
 
-// recordRestoredBytes records that an object client writes etag to key again, while the export of those bytes is still its base or intent.
-// The new version then stands for that export, even if a racing PUT lies between them.
+// recordRestoredBytes records that an object client writes etag to key again, while the export of those bytes is still
+// its base or intent. The new version then stands for that export, even if a racing PUT lies between them.
 func (o *oracle) recordRestoredBytes(key, etag string) {
 	record := o.getRecord(key)
 	canBeIntent := record.Intent != nil // An intent has written only versions above its base.
@@ -171,8 +178,9 @@ func (o *oracle) recordRename(token string, versionCount int, path string) {
 	}
 }
 
-// recordTargetWithoutFile precedes a rename to location, at which a lookup has found no file. A directory that appears or vanishes during
-// the call moves a file between its plain name and its alias. The program did not mean to replace that file, so it may get a conflict copy.
+// recordTargetWithoutFile precedes a rename to location, at which a lookup has found no file. A directory that appears
+// or vanishes during the call moves a file between its plain name and its alias. The program did not mean to replace
+// that file, so it may get a conflict copy.
 func (o *oracle) recordTargetWithoutFile(location model.Location) {
 	name, isAlias := strings.CutSuffix(location.Name, keymap.EncodeAlias(""))
 	if location.Name = name; !isAlias {
@@ -186,14 +194,16 @@ func (o *oracle) recordTargetWithoutFile(location model.Location) {
 // checkUnseenObject permits the conflict copy of an object, unless the setup imported that.
 func (o *oracle) checkUnseenObject(duplicate model.FileRef) {
 	w := o.world
-	token := w.bucket.readToken(mustCall(w, namespace.GetEntry.Operation, duplicate.Location.Directory.Home(), &duplicate.Location).Extents)
+	token := w.bucket.readToken(mustCall(w, namespace.GetEntry.Operation, duplicate.Location.Directory.Home(),
+		&duplicate.Location).Extents)
 	o.ambiguousTokens[token] = o.ambiguousTokens[token] || !o.settledTokens[token]
 }
 
 func (o *oracle) listFileTokens(shard statemachine.ShardID, includesBusy bool) map[model.InodeID]string {
 	tokens := map[model.InodeID]string{}
 	kv.ScanPrefix(o.world.simulator.NewView(shard), []byte{entryTable}, func(_, value []byte) bool {
-		if entry := kv.DecodeRecord[namespace.Entry](value); entry.State == namespace.EntryLive || includesBusy && entry.State == namespace.EntryBusy {
+		if entry := kv.DecodeRecord[namespace.Entry](value); entry.State == namespace.EntryLive ||
+			includesBusy && entry.State == namespace.EntryBusy {
 			tokens[entry.Stat.Inode] = o.world.bucket.readToken(entry.Extents)
 			if entry.Stat.ExtraLinkCount > 0 { // The token can outlive its replacement at one of the names.
 				o.ambiguousTokens[tokens[entry.Stat.Inode]] = true
@@ -204,8 +214,9 @@ func (o *oracle) listFileTokens(shard statemachine.ShardID, includesBusy bool) m
 	return tokens
 }
 
-// omitLockedLosers removes from previous the two tokens of a locked rename that has lost to an object, if its copy is not
-// among the existing inodes. Both tokens have changed their inodes, but one is in the copy and the other keeps the name.
+// omitLockedLosers removes from previous the two tokens of a locked rename that has lost to an object, if its copy is
+// not among the existing inodes. Both tokens have changed their inodes, but one is in the copy and the other keeps the
+// name.
 func (o *oracle) omitLockedLosers(shard statemachine.ShardID, existing, previous map[model.InodeID]string) {
 	state := o.world.simulator.NewView(shard)
 	kv.ScanPrefix(state, []byte{entryTable}, func(_, value []byte) bool {
@@ -261,7 +272,8 @@ func (w *world) readMount() map[string]string {
 	tree := map[string]string{}
 	var visit func(string, model.InodeID)
 	visit = func(path string, id model.InodeID) {
-		for _, entry := range mustCall(w, bucketsync.ListSummaries.Operation, id.Home(), &bucketsync.SummaryQuery{Directory: id, Limit: maxStepCount}).Entries {
+		for _, entry := range mustCall(w, bucketsync.ListSummaries.Operation, id.Home(),
+			&bucketsync.SummaryQuery{Directory: id, Limit: maxStepCount}).Entries {
 			if child := path + entry.Location.Name; entry.Stat.Kind == model.KindDirectory {
 				tree[child+"/"] = ""
 				visit(child+"/", entry.Stat.Inode)
@@ -308,7 +320,9 @@ func convertToTree(objects map[string]string) map[string]string {
 
 // hasOrdinaryName reports whether a file of tree that is no conflict copy has token.
 func hasOrdinaryName(tree map[string]string, token string) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(tree)), func(path string) bool { return tree[path] == token && !strings.Contains(path, ".conflict-") })
+	return slices.ContainsFunc(slices.Collect(maps.Keys(tree)), func(path string) bool {
+		return tree[path] == token && !strings.Contains(path, ".conflict-")
+	})
 }
 
 // checkConvergence lists every directory without further faults, and checks the final state.
@@ -326,7 +340,9 @@ func (w *world) checkConvergence() {
 		for _, directory := range w.listDirectories() {
 			if !directory.Listed {
 				isListed = false
-				w.startActor("list "+directory.Prefix, false, func() { _ = w.newEngine(caller{world: w}).ListDirectory(background, directory.ID) })
+				w.startActor("list "+directory.Prefix, false, func() {
+					_ = w.newEngine(caller{world: w}).ListDirectory(background, directory.ID)
+				})
 			}
 		}
 		w.runUntilIdle()
@@ -355,13 +371,16 @@ func (w *world) checkConvergence() {
 			(!isReplaced || o.retainedTokens[token]):
 			w.reportViolation("token %s has no retained copy; the mount has %v, and %v are retained", token, tree,
 				retained)
-		case o.racingTokens[token], o.ambiguousTokens[token], (o.repeatedTokens[token] || o.copyableTokens[token]) && !hasOrdinaryName(tree, token):
+		case o.racingTokens[token], o.ambiguousTokens[token], (o.repeatedTokens[token] || o.copyableTokens[token]) &&
+			!hasOrdinaryName(tree, token):
 		case token != "" && isPresent && (o.replacedFiles[token] || (isReplaced || o.windowTokens[token]) &&
 			!o.hasRename && !o.hasEqualETags && !isAmbiguous):
 			w.reportViolation("token %s was replaced, but the mount has %v", token, tree)
 		}
 	}
-	for _, version := range slices.SortedFunc(maps.Keys(o.racingCopies), func(left, right *modelVersion) int { return left.number - right.number }) {
+	for _, version := range slices.SortedFunc(maps.Keys(o.racingCopies), func(left, right *modelVersion) int {
+		return left.number - right.number
+	}) {
 		etag := version.ETag
 		hasETag := func(token string) bool { return trimPartCount(o.etags[token]) == trimPartCount(etag) }
 		if !slices.ContainsFunc(slices.Concat(tokens, retained), hasETag) &&

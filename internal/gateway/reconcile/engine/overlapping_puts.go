@@ -11,8 +11,11 @@ import (
 // SeaweedFS lists a version by the start of its write, so the one that a gateway write has replaced can be listed
 // below versions that it had itself overwritten. See journal/bugs/overlapping-puts-on-seaweedfs.md.
 
-// canFollowReplacedVersion reports whether suspect can have ended after the version that above, a gateway write, meant to replace.
-func (e *Engine) canFollowReplacedVersion(ctx context.Context, state keyState, above, suspect historyItem) (bool, error) {
+// canFollowReplacedVersion reports whether suspect can have ended after the version that above, a gateway write, meant
+// to replace.
+func (e *Engine) canFollowReplacedVersion(
+	ctx context.Context, state keyState, above, suspect historyItem,
+) (bool, error) {
 	if isByStart, err := e.Store.ListsVersionsByStart(); !isByStart {
 		return true, err
 	}
@@ -33,9 +36,11 @@ func (e *Engine) canFollowReplacedVersion(ctx context.Context, state keyState, a
 		if !isReplaced(version.Version) {
 			return true
 		}
-		// Times have whole seconds. In a tie, suspect would have failed the condition, which a single request checks as it commits.
+		// Times have whole seconds. In a tie, suspect would have failed the condition, which a single request checks as it
+		// commits.
 		isTieUndecided := version.ETag == suspect.ETag || isMultipartETag(above.ETag)
-		canFollow = suspect.writeTime.After(version.LastModified) || suspect.writeTime.Equal(version.LastModified) && isTieUndecided
+		canFollow = suspect.writeTime.After(version.LastModified) ||
+			suspect.writeTime.Equal(version.LastModified) && isTieUndecided
 		return false
 	})
 	return canFollow, err

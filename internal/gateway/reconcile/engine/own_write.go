@@ -39,17 +39,22 @@ func (e *Engine) identifyWriter(ctx context.Context, object *bucket.Object) keyt
 	}
 	if reply, err := e.getRecord(ctx, object.Key); err != nil {
 		return keytable.WriterUnknown
-	} else if record := &reply.Record; record.History != nil && record.History.Inode != 0 && record.Base.ID == object.Version {
+	} else if record := &reply.Record; record.History != nil && record.History.Inode != 0 &&
+		record.Base.ID == object.Version {
 		return keytable.WriterObjectClient // A directory move has copied the discovered version before its first stat.
 	}
-	if isOriginal, _ := e.isOriginalExport(ctx, object.Key, keytable.NewVersion(&object.ObjectRef), exportMetadata{id, replaced}); !isOriginal {
+	if isOriginal, _ := e.isOriginalExport(ctx, object.Key, keytable.NewVersion(&object.ObjectRef),
+		exportMetadata{id, replaced}); !isOriginal {
 		return keytable.WriterUnknown
 	}
 	return keytable.WriterGateway
 }
 
-// identifyImportWriter is identifyWriter for an entry that needs metadata. current is sync.Source, or nil if the caller has not read that.
-func (e *Engine) identifyImportWriter(ctx context.Context, sync *namespace.EntrySync, current *bucket.Object) keytable.Writer {
+// identifyImportWriter is identifyWriter for an entry that needs metadata. current is sync.Source, or nil if the caller
+// has not read that.
+func (e *Engine) identifyImportWriter(
+	ctx context.Context, sync *namespace.EntrySync, current *bucket.Object,
+) keytable.Writer {
 	if imported := cmp.Or(sync.ImportedSource, sync.Source); imported != nil && !isVersion(current, imported) {
 		if current, _ = e.headListedObject(ctx, imported.Key, imported.Version); current == nil || current.Refusal != nil {
 			return keytable.WriterUnknown
@@ -59,7 +64,9 @@ func (e *Engine) identifyImportWriter(ctx context.Context, sync *namespace.Entry
 }
 
 // isOriginalExport is false if version has the metadata export only because an object client copied it.
-func (e *Engine) isOriginalExport(ctx context.Context, key string, version keytable.Version, export exportMetadata) (bool, error) {
+func (e *Engine) isOriginalExport(
+	ctx context.Context, key string, version keytable.Version, export exportMetadata,
+) (bool, error) {
 	history, err := e.readHistory(ctx, key, version.ID, export.replaced)
 	if err != nil {
 		return false, err
@@ -82,7 +89,9 @@ func (e *Engine) isOriginalExport(ctx context.Context, key string, version keyta
 
 // canBeRepeatedExport reports whether a load balancer can have created version by sending export again.
 // The condition of an export holds twice if it keeps the ETag, as that of a chmod does.
-func (e *Engine) canBeRepeatedExport(ctx context.Context, key string, version keytable.Version, export exportMetadata) (bool, error) {
+func (e *Engine) canBeRepeatedExport(
+	ctx context.Context, key string, version keytable.Version, export exportMetadata,
+) (bool, error) {
 	if export.replaced == "" {
 		return false, nil
 	}
@@ -91,7 +100,9 @@ func (e *Engine) canBeRepeatedExport(ctx context.Context, key string, version ke
 }
 
 // findExport returns the oldest version in history with the export id, or the zero Version.
-func (e *Engine) findExport(ctx context.Context, key string, history []historyItem, id string) (keytable.Version, error) {
+func (e *Engine) findExport(
+	ctx context.Context, key string, history []historyItem, id string,
+) (keytable.Version, error) {
 	e.prefetchExportMetadata(ctx, key, history, func(int) bool { return true })
 	for _, item := range slices.Backward(history) {
 		if item.isMarker {

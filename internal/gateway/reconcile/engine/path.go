@@ -20,7 +20,9 @@ func IgnoreStale(err error) error {
 }
 
 func (e *Engine) getDirectory(ctx context.Context, id model.InodeID) (*namespace.Directory, error) {
-	return namespace.GetDirectory.Call(ctx, e.Caller, id.Home(), &namespace.DirectoryQuery{Request: protocol.ReadDirectoryRequest{Directory: id}})
+	return namespace.GetDirectory.Call(ctx, e.Caller, id.Home(), &namespace.DirectoryQuery{
+		Request: protocol.ReadDirectoryRequest{Directory: id},
+	})
 }
 
 // GetSummary returns the visible entry at location, or nil.
@@ -70,12 +72,16 @@ func (e *Engine) createDirectories(ctx context.Context, prefix string) (model.In
 	return id, err
 }
 
-func (e *Engine) addSubdirectory(ctx context.Context, parent model.InodeID, prefix string, fromListing bool) (model.InodeID, error) {
+func (e *Engine) addSubdirectory(
+	ctx context.Context, parent model.InodeID, prefix string, fromListing bool,
+) (model.InodeID, error) {
 	defaults, isFinal, err := e.findDefaults(ctx, prefix, e.LookupName)
 	if err != nil {
 		return 0, err
 	}
-	subdirectory := bucketsync.Subdirectory{Parent: parent, Prefix: prefix, Attributes: &defaults.Directory, NeedsMetadata: !isFinal}
+	subdirectory := bucketsync.Subdirectory{
+		Parent: parent, Prefix: prefix, Attributes: &defaults.Directory, NeedsMetadata: !isFinal,
+	}
 	if !fromListing && e.LookupName != nil { // The event of the prefix's marker can be late or lost.
 		marker, err := e.headListedObject(ctx, prefix, "")
 		if err != nil {
@@ -101,8 +107,12 @@ func (e *Engine) addSubdirectory(ctx context.Context, parent model.InodeID, pref
 }
 
 // addSubdirectories runs namespace.AddSubdirectories for parents that have one home.
-func (e *Engine) addSubdirectories(ctx context.Context, subdirectories []bucketsync.Subdirectory, fromListing bool) ([]model.InodeID, error) {
-	batch := &bucketsync.SubdirectoryBatch{Subdirectories: subdirectories, Attributes: e.Defaults.Directory, FromListing: fromListing}
+func (e *Engine) addSubdirectories(
+	ctx context.Context, subdirectories []bucketsync.Subdirectory, fromListing bool,
+) ([]model.InodeID, error) {
+	batch := &bucketsync.SubdirectoryBatch{
+		Subdirectories: subdirectories, Attributes: e.Defaults.Directory, FromListing: fromListing,
+	}
 	list, err := bucketsync.AddSubdirectories.Call(ctx, e.Caller, subdirectories[0].Parent.Home(), batch)
 	if err != nil {
 		return nil, err

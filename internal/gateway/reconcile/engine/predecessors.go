@@ -59,7 +59,9 @@ func describeOwnKey(page *bucket.Page, key string, hints *Hints) bool {
 
 // inheritFromPredecessors takes the permissions that object lacks from the versions that it has replaced.
 // Those that only a version beyond maxPredecessorCount could supply fail closed: owner 0, group 0 and mode 0.
-func (e *Engine) inheritFromPredecessors(ctx context.Context, metadata *namespace.Metadata, object *model.ObjectRef) error {
+func (e *Engine) inheritFromPredecessors(
+	ctx context.Context, metadata *namespace.Metadata, object *model.ObjectRef,
+) error {
 	if metadata.Missing&protocol.SetPermissions == 0 {
 		return nil
 	}
@@ -93,10 +95,11 @@ func (e *Engine) inheritFromVersions(
 		}
 		end = min(4*start+1, start+predecessorConcurrency, len(versions), maxCount)
 		predecessors := make([]*bucket.Object, end-start)
-		if err := e.runConcurrently(ctx, len(predecessors), predecessorConcurrency, func(ctx context.Context, index int) (err error) {
-			predecessors[index], err = e.headListedObject(ctx, key, versions[start+index])
-			return err
-		}); err != nil {
+		if err := e.runConcurrently(ctx, len(predecessors), predecessorConcurrency,
+			func(ctx context.Context, index int) (err error) {
+				predecessors[index], err = e.headListedObject(ctx, key, versions[start+index])
+				return err
+			}); err != nil {
 			return err
 		}
 		if index := slices.IndexFunc(predecessors, boundary.AddVersion); index >= 0 {
@@ -110,7 +113,9 @@ func (e *Engine) inheritFromVersions(
 }
 
 // inheritUnreadPermissions is inheritFromPredecessors for object, the source of an entry with sync.
-func (e *Engine) inheritUnreadPermissions(ctx context.Context, metadata *namespace.Metadata, sync *namespace.EntrySync, object *model.ObjectRef) error {
+func (e *Engine) inheritUnreadPermissions(
+	ctx context.Context, metadata *namespace.Metadata, sync *namespace.EntrySync, object *model.ObjectRef,
+) error {
 	if sync.HasMovedPredecessor {
 		ctx = bucket.WithPermissionRecords(ctx)
 	}
@@ -139,7 +144,9 @@ func (e *Engine) inheritUnreadPermissions(ctx context.Context, metadata *namespa
 
 // readMarkerAttributes returns the attributes that marker gives its directory, with the permissions of the
 // markers that it has replaced. It also serves a file. defaults supplies those that none of them stores.
-func (e *Engine) readMarkerAttributes(ctx context.Context, marker *bucket.Object, defaults Defaults) (*namespace.Metadata, error) {
+func (e *Engine) readMarkerAttributes(
+	ctx context.Context, marker *bucket.Object, defaults Defaults,
+) (*namespace.Metadata, error) {
 	metadata := &namespace.Metadata{Missing: marker.Metadata.FindMissingAttributes()}
 	metadata.Kind, metadata.Attributes = defaults.getAttributes(marker)
 	return metadata, e.inheritFromPredecessors(ctx, metadata, &marker.ObjectRef)
@@ -152,13 +159,16 @@ func supplyPermissions(metadata *namespace.Metadata, mask protocol.AttributeMask
 
 // copyPermissions takes each attribute in missing from the first of predecessors that stores it, skipping
 // nil elements. It returns the attributes that an older version can still supply.
-func (e *Engine) copyPermissions(metadata *namespace.Metadata, missing protocol.AttributeMask, predecessors []*bucket.Object) protocol.AttributeMask {
+func (e *Engine) copyPermissions(
+	metadata *namespace.Metadata, missing protocol.AttributeMask, predecessors []*bucket.Object,
+) protocol.AttributeMask {
 	for _, predecessor := range predecessors {
 		if predecessor == nil {
 			continue
 		}
 		if status.Is(predecessor.Refusal, status.PermissionDenied) {
-			slog.Warn("the store withholds an earlier version that can have the permissions of an object, so its mode is restricted", "key", predecessor.Key)
+			slog.Warn("the store withholds an earlier version that can have the permissions of an object, "+
+				"so its mode is restricted", "key", predecessor.Key)
 			supplyPermissions(metadata, missing, &model.Attributes{})
 			return 0
 		}
@@ -185,7 +195,9 @@ type predecessorList struct {
 
 // listPredecessors returns the versions between object and base, which may be empty, or the next older delete marker.
 // It stops once it has more than maxCount. listed replaces the request if it is a Hints.History with object.
-func (e *Engine) listPredecessors(ctx context.Context, object *model.ObjectRef, base model.VersionID, listed []ListedVersion, maxCount int) (list predecessorList, err error) {
+func (e *Engine) listPredecessors(
+	ctx context.Context, object *model.ObjectRef, base model.VersionID, listed []ListedVersion, maxCount int,
+) (list predecessorList, err error) {
 	isOlder := false
 	addVersion := func(version ListedVersion) (needsMore bool) {
 		switch {

@@ -36,7 +36,9 @@ func (plainHistoryStore) Head(_ context.Context, key string, version model.Versi
 
 func TestPermissionsFailClosedOnlyIfVersionsRemainUnread(t *testing.T) {
 	inherited := model.Attributes{UID: 1001, GID: 2000, Mode: 0o664}
-	for predecessorCount, expected := range map[int]model.Attributes{0: inherited, maxPredecessorCount: inherited, maxPredecessorCount + 1: {}} {
+	for predecessorCount, expected := range map[int]model.Attributes{
+		0: inherited, maxPredecessorCount: inherited, maxPredecessorCount + 1: {},
+	} {
 		engine := &Engine{Store: plainHistoryStore{predecessorCount: predecessorCount}}
 		metadata := &namespace.Metadata{Kind: model.KindFile, Attributes: inherited, Missing: protocol.SetPermissions}
 		require.NoError(t, engine.inheritFromPredecessors(t.Context(), metadata, &model.ObjectRef{Key: "file", Version: "0"}))
@@ -49,8 +51,12 @@ func TestBacklogOfPlainVersionsRestrictsNoPermissions(t *testing.T) {
 	for _, base := range []model.VersionID{model.VersionID(strconv.Itoa(backlogCount)), "purged"} {
 		engine := &Engine{Store: plainHistoryStore{predecessorCount: backlogCount}}
 		request := &keytable.Import{Kind: model.KindFile, Missing: protocol.SetPermissions}
-		state := keyState{RecordReply: &keytable.RecordReply{Record: keytable.Record{Base: keytable.Version{ID: base, ETag: "etag"}}}}
-		require.NoError(t, engine.addSkippedPermissions(t.Context(), request, &bucket.Object{ObjectRef: model.ObjectRef{Key: "file", Version: "0"}}, state))
+		state := keyState{
+			RecordReply: &keytable.RecordReply{Record: keytable.Record{Base: keytable.Version{ID: base, ETag: "etag"}}},
+		}
+		require.NoError(t, engine.addSkippedPermissions(t.Context(), request, &bucket.Object{
+			ObjectRef: model.ObjectRef{Key: "file", Version: "0"},
+		}, state))
 		require.Equal(t, protocol.SetPermissions, request.Missing, "base %q", base)
 	}
 }

@@ -30,13 +30,15 @@ func newSave(state keyState, source *namespace.ExportSource) *keytable.ExportedS
 	return &keytable.ExportedSave{}
 }
 
-// followsSave reports whether object, which may be nil, has the export id of save, so that its writer has read the save.
+// followsSave reports whether object, which may be nil, has the export id of save, so that its writer has read the
+// save.
 func followsSave(object *bucket.Object, save *keytable.ExportedSave) bool {
 	id, _ := parseExportMetadata(object)
 	return save != nil && id != "" && id == formatExportID(object.Key, save.Nonce)
 }
 
-// namesReplacedVersion reports whether object, which may be nil, is a restore over version. Its writer has seen that id.
+// namesReplacedVersion reports whether object, which may be nil, is a restore over version. Its writer has seen that
+// id.
 func namesReplacedVersion(object *bucket.Object, version model.VersionID) bool {
 	_, replaced := parseExportMetadata(object)
 	return replaced == version
@@ -49,7 +51,8 @@ func (e *Engine) checkRaceWindow(
 ) error {
 	record := &state.Record
 	request.HasSameBytes = e.canBeCopyOfBase(ctx, *state, current)
-	if record.Save == nil || e.RaceWindow == (RaceWindow{}) || followsSave(current, record.Save) || current != nil && current.ETag == record.Base.ETag {
+	if record.Save == nil || e.RaceWindow == (RaceWindow{}) || followsSave(current, record.Save) ||
+		current != nil && current.ETag == record.Base.ETag {
 		return nil
 	}
 	history, err := e.readHistoryToCurrent(ctx, state)
@@ -77,7 +80,8 @@ func (e *Engine) checkRaceWindow(
 				return err
 			}
 		}
-		isSuspect := (isRacing || bootWindow > 0) && !followsSave(object, record.Save) && !namesReplacedVersion(object, history[exportIndex].ID)
+		isSuspect := (isRacing || bootWindow > 0) && !followsSave(object, record.Save) &&
+			!namesReplacedVersion(object, history[exportIndex].ID)
 		isKnownToDiffer := object == current && !request.HasSameBytes
 		if isSuspect && (isKnownToDiffer || !e.isCopyOfBase(ctx, *state, object)) {
 			request.MayBeRacing, request.RaceWindow = isRacing, max(request.RaceWindow, bootWindow)
@@ -106,7 +110,8 @@ func (e *Engine) hasSpanningWrite(ctx context.Context, state keyState, export hi
 			return !isFound
 		}
 		// Times have a resolution of 1 s, so an equal one counts only directly below export.
-		isLater := version.LastModified.After(export.writeTime) || olderCount == 0 && version.LastModified.Equal(export.writeTime)
+		isLater := version.LastModified.After(export.writeTime) ||
+			olderCount == 0 && version.LastModified.Equal(export.writeTime)
 		isFound = isLater && isObjectWrite(version)
 		olderCount++
 		return !isFound && olderCount < maxSpannedVersionCount
@@ -115,8 +120,11 @@ func (e *Engine) hasSpanningWrite(ctx context.Context, state keyState, export hi
 }
 
 // judgeSuccessor reports whether successor can have begun before export, which has the bytes of save, was visible.
-// If only the store's clock denies that, bootWindow is the keytable.Import.RaceWindow with which the boot clock verifies it.
-func (e *Engine) judgeSuccessor(save *keytable.ExportedSave, export, successor historyItem) (isRacing bool, bootWindow time.Duration) {
+// If only the store's clock denies that, bootWindow is the keytable.Import.RaceWindow with which the boot clock
+// verifies it.
+func (e *Engine) judgeSuccessor(
+	save *keytable.ExportedSave, export, successor historyItem,
+) (isRacing bool, bootWindow time.Duration) {
 	if isMultipartETag(successor.ETag) && e.Store.RanksUploadsByStart() && !save.MayOverlapUpload {
 		return false, 0 // It ranks above the export, so it began after it.
 	}

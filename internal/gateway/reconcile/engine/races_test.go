@@ -49,7 +49,10 @@ func TestRacesWithExportedFilesFollowTheConflictRule(t *testing.T) {
 	longTime := strings.Repeat("reclaim .; ", 5)
 	for _, test := range []struct{ name, program, expected string }{
 		{"backup and rename", "save t; PUT d/a; rename d/a b; rename t d/a; remove b", "d/= d/a=2 d/a.conflict=3"},
-		{"name that was vacant for long", "save t; PUT d/a; remove d/a; " + longTime + "rename t d/a", "d/= d/a=2 d/a.conflict=3"},
+		{
+			"name that was vacant for long", "save t; PUT d/a; remove d/a; " + longTime + "rename t d/a",
+			"d/= d/a=2 d/a.conflict=3",
+		},
 		{"old temporary file", "save t; PUT d/a; " + longTime + "elect .; rename t u; rename u d/a", "d/a=3 d/a.conflict=2"},
 		{"import that boot clocks order first", "PUT d/a; wait .; save t; rename t d/a", "d/a=3"},
 		{"import that rounds order first", "PUT d/a; " + longTime + "save t; elect .; rename t d/a",
@@ -71,7 +74,10 @@ func TestRacesWithExportedFilesFollowTheConflictRule(t *testing.T) {
 		{"PUT after an election and a chmod", "save d/a; wait .; elect .; chmod d/a; PUT d/a", "d/a=3 d/a.retained=2"},
 		{"PUT of equal bytes long after a temporary file", "save d/a; save t; wait .; REPEAT d/a; rename t d/a",
 			"d/a=3 d/a.retained=4"},
-		{"temporary file that was copied in place", "save t; PUT d/a; COPY t t; " + longTime + "rename t d/a", "d/a=3 d/a.conflict=4"},
+		{
+			"temporary file that was copied in place", "save t; PUT d/a; COPY t t; " + longTime + "rename t d/a",
+			"d/a=3 d/a.conflict=4",
+		},
 		{"edits and renames after a copy in place",
 			"save t; COPY t t; wait .; chmod t; rename t u; rename u t; save t; rename t u; rename u t", "d/a=1 t=4"},
 		{"PUT in the window, after a copy in place", "save d/a; COPY d/a d/a; PUT d/a", "d/a=4 d/a.retained=3"},
@@ -117,7 +123,8 @@ func TestRacesWithExportedFilesFollowTheConflictRule(t *testing.T) {
 
 func TestDiscoveredObjectRacesOnlyIfItCanBeNewerThanTheFile(t *testing.T) {
 	require.Equal(t, "d/a=2", runSequentially(t, defaultChooser{}, "PUT d/a; list .", "wait .; save t; rename t d/a"))
-	require.Equal(t, "d/a=3 d/a.conflict=2", runSequentially(t, defaultChooser{}, "PUT d/a; list .", "save t; PUT d/a; "+strings.Repeat("wait .; ", 100)+"rename t d/a"))
+	require.Equal(t, "d/a=3 d/a.conflict=2", runSequentially(t, defaultChooser{}, "PUT d/a; list .",
+		"save t; PUT d/a; "+strings.Repeat("wait .; ", 100)+"rename t d/a"))
 }
 
 func TestLateWriteIsRepaired(t *testing.T) {
@@ -143,8 +150,12 @@ func TestObjectClientDeletesMarkerThatWasRestoredOnce(t *testing.T) {
 
 func TestRecoveryIntoReclaimedRecordIsRejected(t *testing.T) {
 	w := newWorld(settings{})
-	recovery := keytable.Transition{Key: "a", Import: &keytable.Import{Mode: keytable.ImportRestored, Version: keytable.Version{ID: "v1"}}}
-	results := mustCall(w, keytable.Apply.Operation, keytable.GetShard("a", shardCount), &keytable.TransitionBatch{Transitions: []keytable.Transition{recovery}})
+	recovery := keytable.Transition{
+		Key: "a", Import: &keytable.Import{Mode: keytable.ImportRestored, Version: keytable.Version{ID: "v1"}},
+	}
+	results := mustCall(w, keytable.Apply.Operation, keytable.GetShard("a", shardCount), &keytable.TransitionBatch{
+		Transitions: []keytable.Transition{recovery},
+	})
 	require.Equal(t, []bool{false}, results.Applied)
 }
 
@@ -153,7 +164,9 @@ func TestObjectWriteOfVacantNameIsReclaimedAfterTwoEras(t *testing.T) {
 	w, shard := runProgram(t, "list .; PUT a", "remove a"), keytable.GetShard("a", shardCount)
 	for _, expected := range []int{1, 0} {
 		for range generationsPerEra + 1 {
-			mustCall(w, namespace.Reclaim.Operation, shard, &namespace.Reclamation{Generation: namespace.GetGeneration(w.simulator.States[shard]) + 1})
+			mustCall(w, namespace.Reclaim.Operation, shard, &namespace.Reclamation{
+				Generation: namespace.GetGeneration(w.simulator.States[shard]) + 1,
+			})
 		}
 		rowCount := 0
 		kv.ScanPrefix(w.simulator.States[shard], []byte{vacantWriteTable}, func(_, _ []byte) bool { rowCount++; return true })

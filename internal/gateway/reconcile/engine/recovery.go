@@ -22,13 +22,17 @@ func makeSuspendedState(key string, record *keytable.Record) keyState {
 // suspendedCaller fails each call at once, since a suspended shard would never answer it.
 type suspendedCaller struct{ statemachine.Caller }
 
-func (suspendedCaller) Call(_ context.Context, shard statemachine.ShardID, _ statemachine.OperationID, _ wire.Message) (wire.Message, error) {
+func (suspendedCaller) Call(
+	_ context.Context, shard statemachine.ShardID, _ statemachine.OperationID, _ wire.Message,
+) (wire.Message, error) {
 	return nil, status.Errorf(status.Unsupported, "shard %d is suspended", shard)
 }
 
 // FindUnseenImport returns the object of which the export of source to key would make a copy, or nil.
 // Suspended shards do not report their boot clocks, so two writes that only those could order count as a race.
-func (e *Engine) FindUnseenImport(ctx context.Context, key string, record *keytable.Record, source *namespace.ExportSource) (*bucket.Object, error) {
+func (e *Engine) FindUnseenImport(
+	ctx context.Context, key string, record *keytable.Record, source *namespace.ExportSource,
+) (*bucket.Object, error) {
 	suspended := *e
 	suspended.Caller = suspendedCaller{e.Caller}
 	suspended.OrderWrites = func(context.Context, *namespace.WritePair) (*namespace.WriteOrder, error) {
@@ -39,7 +43,9 @@ func (e *Engine) FindUnseenImport(ctx context.Context, key string, record *keyta
 }
 
 // PrepareUpload is NewUpload with the encryption and the permissions that an export takes from other versions.
-func (e *Engine) PrepareUpload(ctx context.Context, key string, source namespace.ExportSource, replaced model.VersionID) (*content.Upload, error) {
+func (e *Engine) PrepareUpload(
+	ctx context.Context, key string, source namespace.ExportSource, replaced model.VersionID,
+) (*content.Upload, error) {
 	if err := e.addOriginalVersions(ctx, &source); err != nil {
 		return nil, err
 	}
@@ -47,7 +53,8 @@ func (e *Engine) PrepareUpload(ctx context.Context, key string, source namespace
 	return upload, e.addKeptPermissions(ctx, upload, &source)
 }
 
-// FindUnknownDelete returns when key, which is absent, was deleted after an export that record lacks. Otherwise it returns the zero time.
+// FindUnknownDelete returns when key, which is absent, was deleted after an export that record lacks. Otherwise it
+// returns the zero time.
 func (e *Engine) FindUnknownDelete(ctx context.Context, key string, record *keytable.Record) (time.Time, error) {
 	var deleteTime time.Time
 	var export exportMetadata

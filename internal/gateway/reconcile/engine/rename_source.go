@@ -22,8 +22,8 @@ const maxRenameCheckCount = 1000
 // deferredCheckTimeout replaces the timeout of the caller in deferDeleteCheck, which sends no request to the store.
 const deferredCheckTimeout = 10 * time.Second
 
-// ImportDeletesOfSource imports the deletes of the file at location, or of the files below that directory, with one request.
-// After a rename their events would find no entry, and the move would restore the objects. A directory with
+// ImportDeletesOfSource imports the deletes of the file at location, or of the files below that directory, with one
+// request. After a rename their events would find no entry, and the move would restore the objects. A directory with
 // more than one page of keys is checked during its move, since its rename must take constant time.
 // For any other directory it returns the argument of DropLateImports.
 func (e *Engine) ImportDeletesOfSource(ctx context.Context, location model.Location) (*bucketsync.RenameCheck, error) {
@@ -67,7 +67,9 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*b
 	unvisitedKeys := maps.Clone(isListed)
 	var missingKeys []string
 	for ids, index := []model.InodeID{root}, 0; index < len(ids); index++ {
-		summaries, err := bucketsync.ListSummaries.Call(ctx, e.Caller, ids[index].Home(), &bucketsync.SummaryQuery{Directory: ids[index], Limit: maxRenameCheckCount})
+		summaries, err := bucketsync.ListSummaries.Call(ctx, e.Caller, ids[index].Home(), &bucketsync.SummaryQuery{
+			Directory: ids[index], Limit: maxRenameCheckCount,
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -97,9 +99,10 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*b
 			check.ListedKeyHashes = append(check.ListedKeyHashes, xxhash.Sum64String(key))
 		}
 	}
-	return check, e.runConcurrently(ctx, len(missingKeys), metadataConcurrency, func(ctx context.Context, index int) error {
-		return e.importIfDifferent(ctx, missingKeys[index], false)
-	})
+	return check, e.runConcurrently(ctx, len(missingKeys), metadataConcurrency,
+		func(ctx context.Context, index int) error {
+			return e.importIfDifferent(ctx, missingKeys[index], false)
+		})
 }
 
 // deferDeleteCheck follows a response of the store, and leaves the keys below directory to dropIfDeletedBeforeRename.
@@ -111,7 +114,9 @@ func (e *Engine) deferDeleteCheck(ctx context.Context, directory *namespace.Dire
 		return err
 	}
 	unchecked := []namespace.UncheckedPrefix{{Prefix: directory.Prefix, RenameTime: renameTime}}
-	_, err = bucketsync.AddUncheckedPrefixes.Call(ctx, e.Caller, directory.ID.Home(), &namespace.PrefixUpdate{Directory: directory.ID, UncheckedPrefixes: unchecked})
+	_, err = bucketsync.AddUncheckedPrefixes.Call(ctx, e.Caller, directory.ID.Home(), &namespace.PrefixUpdate{
+		Directory: directory.ID, UncheckedPrefixes: unchecked,
+	})
 	return err
 }
 
@@ -149,15 +154,17 @@ func (e *Engine) hasDeleteBeforeRename(ctx context.Context, source *namespace.Ex
 		return false, err
 	}
 	// A rename with an earlier time has failed or was reversed, since the directory had the prefix again.
-	renameTimes := slices.DeleteFunc(slices.Clone(source.RenameTimes), func(renameTime int64) bool { return renameTime <= history[index].writeTime.UnixNano() })
+	renameTimes := slices.DeleteFunc(slices.Clone(source.RenameTimes), func(renameTime int64) bool {
+		return renameTime <= history[index].writeTime.UnixNano()
+	})
 	isEarlierDelete := func(item historyItem) bool {
 		return item.isMarker && item.writeTime.UnixNano() < slices.Max(renameTimes)
 	}
 	return len(renameTimes) > 0 && slices.ContainsFunc(history[:index], isEarlierDelete), nil
 }
 
-// dropIfDeletedBeforeRename replaces source by a conflict copy, and then fails with errChanged, if IsDeletedBeforeRename.
-// The content is kept because only the store's clock shows that order.
+// dropIfDeletedBeforeRename replaces source by a conflict copy, and then fails with errChanged, if
+// IsDeletedBeforeRename. The content is kept because only the store's clock shows that order.
 // Otherwise it returns the result of checkFormerKey.
 func (e *Engine) dropIfDeletedBeforeRename(
 	ctx context.Context, source *namespace.ExportSource,

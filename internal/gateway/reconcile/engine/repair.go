@@ -120,7 +120,8 @@ func (r *Repair) CompareRemovedPrefixes(ctx context.Context, shard statemachine.
 			return err
 		}
 		var missing []string
-		for missing, err = r.selectMissingPrefixes(ctx, page.Prefixes); err == nil && len(missing) > 0; missing = missing[1:] {
+		for missing, err = r.selectMissingPrefixes(ctx, page.Prefixes); err == nil &&
+			len(missing) > 0; missing = missing[1:] {
 			if missing[0] != previous {
 				previous, err = missing[0], r.ComparePrefix(ctx, missing[0])
 			}
@@ -145,7 +146,9 @@ func (r *Repair) selectMissingPrefixes(ctx context.Context, prefixes []string) (
 }
 
 // findDifferences returns the keys in the range of page whose current version is not their base.
-func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequest, page *bucket.Page) ([]KeyHints, error) {
+func (r *Repair) findDifferences(
+	ctx context.Context, query *bucket.VersionsRequest, page *bucket.Page,
+) ([]KeyHints, error) {
 	differences := make(map[string]*model.ObjectRef, len(page.Versions))
 	for index := range page.Versions {
 		if version := &page.Versions[index]; isCurrentObject(version) {
@@ -178,7 +181,9 @@ func (r *Repair) findDifferences(ctx context.Context, query *bucket.VersionsRequ
 		if len(bases) < request.Limit {
 			historyByKey := extractHistories(page, differences)
 			for _, key := range slices.Sorted(maps.Keys(differences)) {
-				deleted = append(deleted, KeyHints{key, Hints{IsForced: true, ListedETag: differences[key].ETag, History: historyByKey[key]}})
+				deleted = append(deleted, KeyHints{
+					key, Hints{IsForced: true, ListedETag: differences[key].ETag, History: historyByKey[key]},
+				})
 			}
 			return deleted, nil
 		}
@@ -228,10 +233,13 @@ func (r *Repair) newSuspectFinder() *suspectFinder {
 	return &suspectFinder{canReorder: r.Engine.Store.CanReorderWrites()}
 }
 
-func (f *suspectFinder) appendSuspects(keys []KeyHints, page *bucket.Page, needsAudit func(string, model.VersionID) bool) []KeyHints {
+func (f *suspectFinder) appendSuspects(
+	keys []KeyHints, page *bucket.Page, needsAudit func(string, model.VersionID) bool,
+) []KeyHints {
 	for index := range page.Versions {
 		version := &page.Versions[index]
-		gap := f.newerTime.Sub(version.LastModified) // It is negative if SeaweedFS lists a version below one that it has replaced.
+		// It is negative if SeaweedFS lists a version below one that it has replaced.
+		gap := f.newerTime.Sub(version.LastModified)
 		canOverlap := f.canReorder && gap >= 0 && gap <= bucket.WriteLifetime+namespace.WriteTimeResolution
 		if f.newerTime = version.LastModified; version.IsLatest || version.IsDeleteMarker || IsReserved(version.Key) {
 			continue
@@ -244,7 +252,9 @@ func (f *suspectFinder) appendSuspects(keys []KeyHints, page *bucket.Page, needs
 		if canOverlap || isMultipartETag(version.ETag) {
 			suspects = append(suspects, version.Version)
 		}
-		suspects = slices.DeleteFunc(suspects, func(suspect model.VersionID) bool { return suspect == "" || !needsAudit(version.Key, suspect) })
+		suspects = slices.DeleteFunc(suspects, func(suspect model.VersionID) bool {
+			return suspect == "" || !needsAudit(version.Key, suspect)
+		})
 		if len(suspects) > 0 {
 			keys = append(keys, KeyHints{version.Key, Hints{Created: suspects}})
 		}
@@ -253,7 +263,9 @@ func (f *suspectFinder) appendSuspects(keys []KeyHints, page *bucket.Page, needs
 }
 
 // VisitKeys calls visit for each current object below prefix, up to concurrency at a time.
-func (e *Engine) VisitKeys(ctx context.Context, prefix string, concurrency int, visit func(context.Context, string) error) error {
+func (e *Engine) VisitKeys(
+	ctx context.Context, prefix string, concurrency int, visit func(context.Context, string) error,
+) error {
 	var visitErr error
 	err := e.visitObjectPages(ctx, bucket.ListRequest{Prefix: prefix}, func(page *bucket.Page) bool {
 		visitErr = e.runConcurrently(ctx, len(page.Versions), concurrency, func(ctx context.Context, index int) error {

@@ -30,7 +30,9 @@ func (e *Engine) RestoreDirectory(ctx context.Context, prefix string, permission
 		if err != nil {
 			return err
 		}
-		ids, err := e.addSubdirectories(ctx, []bucketsync.Subdirectory{{Parent: parent, Prefix: prefix, Attributes: &permissions, HasOwnPermissions: true}}, false)
+		ids, err := e.addSubdirectories(ctx, []bucketsync.Subdirectory{
+			{Parent: parent, Prefix: prefix, Attributes: &permissions, HasOwnPermissions: true},
+		}, false)
 		if err == nil && ids[0] == 0 {
 			return e.refreshForRetry(ctx, parent)
 		}

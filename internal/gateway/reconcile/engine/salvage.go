@@ -16,7 +16,8 @@ func (e *Engine) salvageSource(ctx context.Context, key string, source *namespac
 	if err != nil {
 		return err
 	}
-	if record := &reply.Record; record.History != nil && record.History.Inode == source.File.Inode && !record.Released && !source.Sync.RefersTo(key, record.Base.ID) {
+	if record := &reply.Record; record.History != nil && record.History.Inode == source.File.Inode && !record.Released &&
+		!source.Sync.RefersTo(key, record.Base.ID) {
 		return exportErr // the entry has not received the result of its last export, whose version is intact
 	}
 	request, err := e.findDeletedVersions(ctx, source)

@@ -15,9 +15,9 @@ const (
 	verifiedBlockBytes   = 1 << 20
 )
 
-// canBeCopyOfBase reports whether object, which may be nil, can have the bytes of the base of state. Unequal ETags do not
-// decide that, since a copy gets a new one if either version is a multipart upload or is encrypted with a key of KMS.
-// If a file program wrote or moved the base, only bytes that were read and differ give false.
+// canBeCopyOfBase reports whether object, which may be nil, can have the bytes of the base of state. Unequal ETags do
+// not decide that, since a copy gets a new one if either version is a multipart upload or is encrypted with a key of
+// KMS. If a file program wrote or moved the base, only bytes that were read and differ give false.
 func (e *Engine) canBeCopyOfBase(ctx context.Context, state keyState, object *bucket.Object) bool {
 	base := state.Record.Base
 	switch {
@@ -50,19 +50,24 @@ func (e *Engine) isCopyOfBase(ctx context.Context, state keyState, object *bucke
 }
 
 // compareAllWithBase requires equal sizes. isKnown is false if a read failed, or the size exceeds maxVerifiedCopyBytes.
-func (e *Engine) compareAllWithBase(ctx context.Context, state keyState, object *bucket.Object) (isEqual, isKnown bool) {
+func (e *Engine) compareAllWithBase(
+	ctx context.Context, state keyState, object *bucket.Object,
+) (isEqual, isKnown bool) {
 	if object.Size > maxVerifiedCopyBytes {
 		return false, false
 	}
 	for offset := uint64(0); offset < object.Size; offset += verifiedBlockBytes {
-		if isEqual, err := e.compareWithBase(ctx, state, object, offset, min(verifiedBlockBytes, object.Size-offset)); !isEqual {
+		if isEqual, err := e.compareWithBase(ctx, state, object, offset,
+			min(verifiedBlockBytes, object.Size-offset)); !isEqual {
 			return false, err == nil
 		}
 	}
 	return true, true
 }
 
-func (e *Engine) compareWithBase(ctx context.Context, state keyState, object *bucket.Object, offset, length uint64) (isEqual bool, err error) {
+func (e *Engine) compareWithBase(
+	ctx context.Context, state keyState, object *bucket.Object, offset, length uint64,
+) (isEqual bool, err error) {
 	baseBlock, objectBlock := make([]byte, length), make([]byte, length)
 	if err = e.Store.ReadRange(ctx, state.Record.Base.MakeRef(state.Name), offset, baseBlock); err == nil {
 		err = e.Store.ReadRange(ctx, &object.ObjectRef, offset, objectBlock)

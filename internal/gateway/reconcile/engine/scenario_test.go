@@ -78,12 +78,18 @@ func TestRacesFollowTheConflictRule(t *testing.T) {
 		{"swap of files", "list .; PUT a; PUT b", "rename a c; rename b a; rename c b", "a=2 b=1"},
 		{"swap of directories", "PUT d/a; PUT e/a; PUT e/s/b", "rename d f; rename e d; rename f e", "d/a=2 d/s/b=3 e/a=1"},
 		{"swap of imported directories", "PUT d/a; PUT e/a; import .", "rename d f; rename e d; rename f e", "d/a=2 e/a=1"},
-		{"swap below a renamed directory", "PUT c/d/a; import .; rename c s; PUT s/e/a", "rename s/e s/f; rename s/d s/e", "s/e/a=1 s/f/a=2"},
+		{
+			"swap below a renamed directory", "PUT c/d/a; import .; rename c s; PUT s/e/a", "rename s/e s/f; rename s/d s/e",
+			"s/e/a=1 s/f/a=2",
+		},
 		{"rename and rename back", "PUT d/a; PUT d/s/b", "rename d e; rename e d", "d/a=1 d/s/b=2"},
 		{"PUT under the old prefix", "PUT d/s/a", "rename d e; PUT d/s/a", "d/s/a=2 e/s/a=1"},
 		{"save inside a moving tree", "PUT d/s/a", "rename d e; save e/s/a", "e/s/a=2"},
 		{"marker moves with its directory", "PUT d/; PUT d/s/", "rename d e", "e/= e/s/="},
-		{"upload below the delete of a marker that moves back", "PUT d/; import .; rename d e", "MULTIPART d/; rename e d", "d/=1"},
+		{
+			"upload below the delete of a marker that moves back", "PUT d/; import .; rename d e",
+			"MULTIPART d/; rename e d", "d/=1",
+		},
 		{"unlink of the last file", "list .; PUT d/a", "remove d/a", "d/="},
 		{"delete of the last key", "list .; PUT d/s/a", "DELETE d/s/a", ""},
 		{"recursive removal", "PUT d/s/a", "remove d/s/a; remove d/s; remove d; stat d", ""},
@@ -103,7 +109,10 @@ func TestBucketRequestCounts(t *testing.T) {
 		expected             map[string]int
 	}{
 		{"the event of an export needs no HEAD", "list .", "save a; save a", map[string]int{"PUT": 1}},
-		{"an import without permissions needs one HEAD and one listing", "list .", "PUT d/s/a", map[string]int{"HEAD": 1, "HISTORY": 1}},
+		{
+			"an import without permissions needs one HEAD and one listing", "list .", "PUT d/s/a",
+			map[string]int{"HEAD": 1, "HISTORY": 1},
+		},
 		{"events below an unused directory need none", "PUT d/a; list .", "PUT d/b; PUT d/s/c", map[string]int{}},
 		{"a temporary file is never exported", "list .; PUT a", "save b; rename b a", map[string]int{"PUT": 1}},
 		{"a rename back writes nothing", "list .; PUT d/a", "rename d e; rename e d", map[string]int{}},
@@ -151,7 +160,9 @@ func TestTombstonesAreReclaimedAfterTwoGenerations(t *testing.T) {
 		require.Equal(t, expected, countRows())
 	}
 	late := keytable.Transition{Key: "a", Import: &keytable.Import{Version: keytable.Version{ID: "v1"}}}
-	results := mustCall(w, keytable.Apply.Operation, keytable.GetShard("a", shardCount), &keytable.TransitionBatch{Transitions: []keytable.Transition{late}})
+	results := mustCall(w, keytable.Apply.Operation, keytable.GetShard("a", shardCount), &keytable.TransitionBatch{
+		Transitions: []keytable.Transition{late},
+	})
 	require.Equal(t, []bool{false}, results.Applied, "an observation older than the tombstone must not apply")
 }
 
@@ -165,7 +176,8 @@ func TestImportedSubtreeNeedsNoListing(t *testing.T) {
 	for program, maxScanCount := range map[string]int{"list d/1/1": 1, "rename d/2 d/x": movedPageEndCount} {
 		w := runProgram(t, strings.Join(setup, "; ")+"; import .", program)
 		require.Zero(t, w.bucket.requestCounts["LIST"])
-		require.LessOrEqual(t, w.bucket.requestCounts["HISTORY"], maxScanCount, "history scans must not grow with the keys of a page")
+		require.LessOrEqual(t, w.bucket.requestCounts["HISTORY"], maxScanCount,
+			"history scans must not grow with the keys of a page")
 	}
 }
 

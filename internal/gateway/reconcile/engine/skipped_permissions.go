@@ -39,11 +39,14 @@ func extractHistories(page *bucket.Page, currentByKey map[string]*model.ObjectRe
 }
 
 // addSkippedPermissions completes request from the versions between the base of state and object.
-func (e *Engine) addSkippedPermissions(ctx context.Context, request *keytable.Import, object *bucket.Object, state keyState) error {
+func (e *Engine) addSkippedPermissions(
+	ctx context.Context, request *keytable.Import, object *bucket.Object, state keyState,
+) error {
 	record := &state.Record
 	base := record.GetCurrent()
 	if request.Mode != keytable.ImportAnnounced && request.Mode != keytable.ImportCurrent || request.IsUnreadable ||
-		request.Missing&protocol.SetPermissions == 0 || base.ID == object.Version || !base.Exists() && !request.MayHavePredecessor {
+		request.Missing&protocol.SetPermissions == 0 || base.ID == object.Version ||
+		!base.Exists() && !request.MayHavePredecessor {
 		return nil
 	}
 	maxCount := math.MaxInt

@@ -31,7 +31,8 @@ const (
 // SubtreeImport is one import of a subtree. It lists each unlisted directory without a delimiter,
 // in key ranges that split while there is spare concurrency.
 type SubtreeImport struct {
-	// RefreshDirectory, if not nil, compares a listed directory with the bucket. The import then trusts no earlier listing.
+	// RefreshDirectory, if not nil, compares a listed directory with the bucket. The import then trusts no earlier
+	// listing.
 	RefreshDirectory func(ctx context.Context, id model.InodeID) error
 	// UsesDigests spares the refresh of each directory that a listing without a delimiter shows to be current.
 	UsesDigests bool
@@ -51,7 +52,9 @@ type SubtreeImport struct {
 
 // NewSubtreeImport returns an import that has not started.
 func (e *Engine) NewSubtreeImport() *SubtreeImport {
-	return &SubtreeImport{engine: e, spareWorkers: semaphore.NewWeighted(int64(e.limitConcurrency(subtreeConcurrency) - 1))}
+	return &SubtreeImport{
+		engine: e, spareWorkers: semaphore.NewWeighted(int64(e.limitConcurrency(subtreeConcurrency) - 1)),
+	}
 }
 
 // GetKeyCount returns the number of keys listed so far.
@@ -131,13 +134,16 @@ func (s *SubtreeImport) coverEvents(ctx context.Context, id model.InodeID) error
 	if err != nil || directory.Covers(namespace.CoverageSubtree) {
 		return IgnoreStale(err)
 	}
-	if err := s.engine.extendCoverage(ctx, directory, namespace.CoverageEvents|namespace.CoverageSubtreeEvents); err != nil {
+	if err := s.engine.extendCoverage(ctx, directory,
+		namespace.CoverageEvents|namespace.CoverageSubtreeEvents); err != nil {
 		return err
 	}
 	return s.visitSubdirectories(ctx, id, s.coverEvents)
 }
 
-func (s *SubtreeImport) visitSubdirectories(ctx context.Context, id model.InodeID, visit func(context.Context, model.InodeID) error) error {
+func (s *SubtreeImport) visitSubdirectories(
+	ctx context.Context, id model.InodeID, visit func(context.Context, model.InodeID) error,
+) error {
 	return runGroup(ctx, func(ctx context.Context, group *errgroup.Group) error {
 		for query := (bucketsync.SummaryQuery{Directory: id, Limit: 2000, OnlyDirectories: true}); ; {
 			page, err := bucketsync.ListSummaries.Call(ctx, s.engine.Caller, id.Home(), &query)
@@ -173,10 +179,11 @@ func (s *SubtreeImport) getGenerations(ctx context.Context) ([]uint64, error) {
 	defer s.mutex.Unlock()
 	if now := s.engine.Clock.Now(); s.generations == nil || now >= s.generationExpiry {
 		generations := make([]uint64, s.engine.Caller.ShardCount()+1)
-		err := s.engine.runConcurrently(ctx, len(generations)-1, subtreeConcurrency, func(ctx context.Context, index int) (err error) {
-			generations[index+1], err = s.engine.getGeneration(ctx, statemachine.ShardID(index+1))
-			return err
-		})
+		err := s.engine.runConcurrently(ctx, len(generations)-1, subtreeConcurrency,
+			func(ctx context.Context, index int) (err error) {
+				generations[index+1], err = s.engine.getGeneration(ctx, statemachine.ShardID(index+1))
+				return err
+			})
 		if err != nil {
 			return nil, err
 		}
@@ -201,7 +208,8 @@ type rangeImport struct {
 
 func (s *SubtreeImport) importRanges(ctx context.Context, root *namespace.Directory) error {
 	caller := s.engine.Caller
-	checkpoint, err := bucketsync.GetCheckpoint.Call(ctx, caller, root.ID.Home(), &bucketsync.ImportCheckpoint{Directory: root.ID})
+	checkpoint, err := bucketsync.GetCheckpoint.Call(ctx, caller, root.ID.Home(),
+		&bucketsync.ImportCheckpoint{Directory: root.ID})
 	if err != nil {
 		return err
 	}
@@ -249,7 +257,8 @@ func (r *rangeImport) finishImport(ctx context.Context) error {
 }
 
 func (r *rangeImport) saveCheckpoint(ctx context.Context, ranges []bucketsync.KeyRange) error {
-	_, err := bucketsync.SaveCheckpoint.Call(ctx, r.engine.Caller, r.root.ID.Home(), &bucketsync.ImportCheckpoint{Directory: r.root.ID, Ranges: ranges})
+	_, err := bucketsync.SaveCheckpoint.Call(ctx, r.engine.Caller, r.root.ID.Home(),
+		&bucketsync.ImportCheckpoint{Directory: r.root.ID, Ranges: ranges})
 	return err
 }
 
@@ -286,14 +295,19 @@ func (r *rangeImport) importRange(ctx context.Context, group *errgroup.Group, ke
 // one acquired unit of spareWorkers. The lower part ends with the keys that share the shortest
 // possible prefix with last, so the ranges follow the actual distribution of keys. The page from
 // first to last shows which prefixes are too long to fill a page.
-func (r *rangeImport) splitRange(ctx context.Context, group *errgroup.Group, keys bucketsync.KeyRange, first, last string) (bucketsync.KeyRange, error) {
+func (r *rangeImport) splitRange(
+	ctx context.Context, group *errgroup.Group, keys bucketsync.KeyRange, first, last string,
+) (bucketsync.KeyRange, error) {
 	lower := keys
-	for length := len(r.root.Prefix) + 1; length < min(len(first), len(last), maxSplitLength) && first[length-1] == last[length-1]; length++ {
+	for length := len(r.root.Prefix) + 1; length < min(len(first), len(last), maxSplitLength) &&
+		first[length-1] == last[length-1]; length++ {
 		bound := last[:length] + string(utf8.MaxRune)
 		if !utf8.RuneStart(last[length]) || bound >= lower.Last || bound <= last {
 			continue
 		}
-		probe, err := r.engine.Store.ListVersions(ctx, bucket.VersionsRequest{Prefix: r.root.Prefix, KeyMarker: bound, Limit: 1})
+		probe, err := r.engine.Store.ListVersions(ctx, bucket.VersionsRequest{
+			Prefix: r.root.Prefix, KeyMarker: bound, Limit: 1,
+		})
 		if err != nil {
 			r.spareWorkers.Release(1)
 			return keys, err

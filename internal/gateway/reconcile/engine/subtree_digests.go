@@ -61,7 +61,8 @@ func (e *Engine) listDigests(ctx context.Context, root string) (prefixDigests, e
 		if !page.IsTruncated {
 			return digests, nil
 		}
-		if query.KeyMarker = page.NextKeyMarker; len(digests)-previousCount < subtreeConcurrency || len(digests) >= maxDigestCount {
+		if query.KeyMarker = page.NextKeyMarker; len(digests)-previousCount < subtreeConcurrency ||
+			len(digests) >= maxDigestCount {
 			for prefix := range digests {
 				if strings.HasPrefix(query.KeyMarker, prefix) {
 					delete(digests, prefix)
@@ -73,12 +74,16 @@ func (e *Engine) listDigests(ctx context.Context, root string) (prefixDigests, e
 }
 
 // matchesDigest reports whether directory has exactly the keys and subdirectories that digests has for its prefix.
-func (e *Engine) matchesDigest(ctx context.Context, directory *namespace.Directory, digests prefixDigests) (bool, error) {
+func (e *Engine) matchesDigest(
+	ctx context.Context, directory *namespace.Directory, digests prefixDigests,
+) (bool, error) {
 	remainder, isListed := digests[directory.Prefix]
 	if !isListed {
 		return false, nil
 	}
-	bases, err := (&Repair{Engine: e}).listBases(ctx, &keytable.RangeQuery{Prefix: directory.Prefix, Limit: basePageLength})
+	bases, err := (&Repair{Engine: e}).listBases(ctx, &keytable.RangeQuery{
+		Prefix: directory.Prefix, Limit: basePageLength,
+	})
 	if err != nil || len(bases) == basePageLength {
 		return false, err
 	}

@@ -47,7 +47,9 @@ func (t *pageTree) getOrAddDirectory(prefix string) *pageDirectory {
 
 // importPage imports the keys of page that are in covered. A directory with no keys outside that
 // range becomes listed in the same command.
-func (r *rangeImport) importPage(ctx context.Context, page *bucket.Page, covered bucketsync.KeyRange, generations []uint64) error {
+func (r *rangeImport) importPage(
+	ctx context.Context, page *bucket.Page, covered bucketsync.KeyRange, generations []uint64,
+) error {
 	tree, keyCount := pageTree{byPrefix: map[string]*pageDirectory{}}, uint64(0)
 	tree.addDirectory(&pageDirectory{prefix: r.root.Prefix, listing: bucketsync.Listing{Directory: r.root.ID}})
 	maxKeyLength := 0
@@ -90,7 +92,9 @@ func (r *rangeImport) importPage(ctx context.Context, page *bucket.Page, covered
 
 // applyLeavesFirst completes a directory that has subdirectories only after their keys are imported,
 // because it can be renamed from then on.
-func (r *rangeImport) applyLeavesFirst(ctx context.Context, tree *pageTree, listings []bucketsync.Listing, generations []uint64) error {
+func (r *rangeImport) applyLeavesFirst(
+	ctx context.Context, tree *pageTree, listings []bucketsync.Listing, generations []uint64,
+) error {
 	hasSubdirectory := map[model.InodeID]bool{}
 	for _, directory := range tree.byPrefix {
 		if directory.parent != nil {
@@ -133,7 +137,9 @@ func (r *rangeImport) createLevel(ctx context.Context, level []*pageDirectory) e
 	})
 }
 
-func (r *rangeImport) applyListingsByShard(ctx context.Context, listings []bucketsync.Listing, generations []uint64) error {
+func (r *rangeImport) applyListingsByShard(
+	ctx context.Context, listings []bucketsync.Listing, generations []uint64,
+) error {
 	getShard := func(listing *bucketsync.Listing) statemachine.ShardID { return listing.Directory.Home() }
 	return runByShard(ctx, r.engine, listings, getShard, func(ctx context.Context, group []bucketsync.Listing) error {
 		return r.engine.applyListings(ctx, generations[getShard(&group[0])], group...)
@@ -141,8 +147,13 @@ func (r *rangeImport) applyListingsByShard(ctx context.Context, listings []bucke
 }
 
 // runByShard calls run concurrently with the items of each shard.
-func runByShard[Item any](ctx context.Context, e *Engine, items []Item, getShard func(*Item) statemachine.ShardID, run func(context.Context, []Item) error) error {
+func runByShard[Item any](
+	ctx context.Context, e *Engine, items []Item, getShard func(*Item) statemachine.ShardID,
+	run func(context.Context, []Item) error,
+) error {
 	var groups [][]Item
 	keytable.GroupByShard(items, getShard, func(_ statemachine.ShardID, group []Item) { groups = append(groups, group) })
-	return e.runConcurrently(ctx, len(groups), subtreeConcurrency, func(ctx context.Context, index int) error { return run(ctx, groups[index]) })
+	return e.runConcurrently(ctx, len(groups), subtreeConcurrency, func(ctx context.Context, index int) error {
+		return run(ctx, groups[index])
+	})
 }

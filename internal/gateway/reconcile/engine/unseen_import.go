@@ -12,7 +12,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
-// findUnorderedImport returns the stamp of the last import of record, unless source is absent or has been ordered against it.
+// findUnorderedImport returns the stamp of the last import of record, unless source is absent or has been ordered
+// against it.
 func findUnorderedImport(record *keytable.Record, source *namespace.ExportSource) *namespace.Stamp {
 	if record.LastImport == nil || len(record.LastImport.Stamp) == 0 || source.File.Inode == 0 {
 		return nil
@@ -104,7 +105,8 @@ func (e *Engine) hasTemporaryFileExpired(
 	return err == nil && order.IsObjectOlder, err
 }
 
-// canBeEarlierExport reports whether source has moved, and can be a temporary file whose creation a recovery has forgotten.
+// canBeEarlierExport reports whether source has moved, and can be a temporary file whose creation a recovery has
+// forgotten.
 func (e *Engine) canBeEarlierExport(ctx context.Context, source *namespace.ExportSource) bool {
 	writer, isMoved := source.Writer, source.FirstMove != nil || len(source.Sync.FormerPaths) > 0
 	if isMoved && source.NeedsMetadata {

@@ -21,11 +21,14 @@ func TestRacingObjectSurvivesDirectoryRenames(t *testing.T) {
 		"rename d e; remove e/a; rename n d; rename d/a t; rename t d/a; chmod d/a",
 	} {
 		t.Run(program, func(t *testing.T) {
-			for _, setup := range []string{"list .; mkdir n", "list .; mkdir n; mkdir a; rename a d", "list .; mkdir n; mkdir b; rename b d"} {
+			for _, setup := range []string{
+				"list .; mkdir n", "list .; mkdir n; mkdir a; rename a d", "list .; mkdir n; mkdir b; rename b d",
+			} {
 				objects := runSequentially(t, defaultChooser{}, setup, "save n/a; PUT d/a; "+program)
 				require.Contains(t, objects, "d/a=1 d/a.conflict=2")
 				require.Equal(t, 1, strings.Count(objects, "conflict"), objects)
-				objects = runSequentially(t, defaultChooser{}, setup, "PUT d/a; "+strings.Repeat("reclaim .; ", 5)+"save n/a; "+program)
+				objects = runSequentially(t, defaultChooser{}, setup,
+					"PUT d/a; "+strings.Repeat("reclaim .; ", 5)+"save n/a; "+program)
 				require.Contains(t, objects, "d/a=2")
 				require.NotContains(t, objects, "conflict")
 			}
@@ -40,7 +43,9 @@ func TestRacingObjectOutlivesTheRecordOfItsVacantName(t *testing.T) {
 	w.runSetup(parseProgram("list .; save old; PUT a; PUT b; save new; remove a; remove b" + longTime)...)
 	for shard := range listShards() {
 		for range generationCount {
-			mustCall(w, namespace.Reclaim.Operation, shard, &namespace.Reclamation{Generation: namespace.GetGeneration(w.simulator.States[shard]) + 1})
+			mustCall(w, namespace.Reclaim.Operation, shard, &namespace.Reclamation{
+				Generation: namespace.GetGeneration(w.simulator.States[shard]) + 1,
+			})
 		}
 	}
 	w.runUntilIdle(parseProgram("rename old a; rename new b")...)

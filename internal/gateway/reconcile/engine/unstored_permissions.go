@@ -87,7 +87,9 @@ func (c *PermissionCheck) CheckPath(ctx context.Context, id model.InodeID) (Defa
 	}
 }
 
-func (c *PermissionCheck) checkDirectory(ctx context.Context, directory inheritingDirectory) (children []inheritingDirectory, err error) {
+func (c *PermissionCheck) checkDirectory(
+	ctx context.Context, directory inheritingDirectory,
+) (children []inheritingDirectory, err error) {
 	for query := (&bucketsync.SummaryQuery{Directory: directory.id, Limit: permissionPageLength}); ; {
 		page, err := bucketsync.ListSummaries.Call(ctx, c.Caller, directory.id.Home(), query)
 		if err != nil {
@@ -162,14 +164,16 @@ func (d Defaults) needsStoredPermissions(entry *bucketsync.EntrySummary) bool {
 	return !entry.NeedsMetadata && current != inherited && (isKept || current.IsExposedBy(inherited))
 }
 
-// isEditedByHost reports whether entry has a change whose export stores its permissions. A rename is none, since it can be reversed first.
+// isEditedByHost reports whether entry has a change whose export stores its permissions. A rename is none, since it can
+// be reversed first.
 func isEditedByHost(entry *bucketsync.EntrySummary) bool {
 	return entry.Sync.Host != "" && (entry.Stat.Revision != entry.Stat.ImportRevision || entry.Change > entry.Sync.Change)
 }
 
 // NeedsProtection is needsStoredPermissions, but false for a file that d would not expose.
 func (d Defaults) NeedsProtection(entry *bucketsync.EntrySummary) bool {
-	return d.needsStoredPermissions(entry) && (entry.Stat.Kind == model.KindDirectory || entry.Stat.Attributes.IsExposedBy(d.File))
+	return d.needsStoredPermissions(entry) &&
+		(entry.Stat.Kind == model.KindDirectory || entry.Stat.Attributes.IsExposedBy(d.File))
 }
 
 func (c *PermissionCheck) storeEntryPermissions(ctx context.Context, entry *bucketsync.EntrySummary) error {

@@ -11,11 +11,13 @@ import (
 
 const (
 	probesPerRound = 8
-	// maxFailedRoundCount is the number of consecutive rounds with a majority of failed probes at which most requests count as failing.
+	// maxFailedRoundCount is the number of consecutive rounds with a majority of failed probes at which most requests
+	// count as failing.
 	maxFailedRoundCount = 5
 )
 
-// AreMostRequestsFailing reports whether over half of the recent requests got a server error or no response, whatever their keys.
+// AreMostRequestsFailing reports whether over half of the recent requests got a server error or no response, whatever
+// their keys.
 func (m *Monitor) AreMostRequestsFailing() bool { return m.areMostRequestsFailing.Load() }
 
 // monitorErrorRate covers the faults whose occasional answers keep the contact with the bucket. It starts

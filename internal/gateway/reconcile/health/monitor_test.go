@@ -31,7 +31,10 @@ func TestLateAnswerDoesNotEndTheLossOfContact(t *testing.T) {
 		writer.Header().Set("Content-Length", "0")
 	}))
 	t.Cleanup(store.Close)
-	config := bucket.Config{Endpoint: store.URL, Region: "us-east-1", Bucket: "claims", Credentials: credentials.NewStaticCredentialsProvider("key", "secret", "")}
+	config := bucket.Config{
+		Endpoint: store.URL, Region: "us-east-1", Bucket: "claims",
+		Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
+	}
 	client, err := bucket.Open(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)

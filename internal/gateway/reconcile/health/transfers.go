@@ -29,7 +29,8 @@ func (m *Monitor) AreUploadsFailing() bool {
 
 // AreListingsFailing reports whether every recent listing of objects, or of versions, has failed, whatever its prefix.
 func (m *Monitor) AreListingsFailing() bool {
-	return m.areTransfersFailing[bucket.TransferListing].Load() || m.areTransfersFailing[bucket.TransferVersionListing].Load()
+	return m.areTransfersFailing[bucket.TransferListing].Load() ||
+		m.areTransfersFailing[bucket.TransferVersionListing].Load()
 }
 
 // monitorTransfers maintains isFailing. It probes only while the gateway's own requests of kind get no answer.

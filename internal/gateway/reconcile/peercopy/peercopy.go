@@ -96,7 +96,8 @@ func (s *Service) Copy(ctx context.Context, upload *content.Upload) (model.Objec
 	result, err := s.batcher.Add(upload).Wait(ctx)
 	switch {
 	case err != nil:
-		return model.ObjectRef{}, bucket.NewTimeoutError(fmt.Sprintf("copy to %q through another gateway: %v", upload.Key, err))
+		return model.ObjectRef{},
+			bucket.NewTimeoutError(fmt.Sprintf("copy to %q through another gateway: %v", upload.Key, err))
 	case result.IsOutcomeUnknown:
 		return model.ObjectRef{}, bucket.NewTimeoutError(result.Cause)
 	case result.Code == status.OK:
@@ -109,7 +110,8 @@ func (s *Service) Copy(ctx context.Context, upload *content.Upload) (model.Objec
 
 // isFinal reports whether any other node would have had the same result.
 func (r *copyResult) isFinal() bool {
-	return r.Code == status.OK || r.Code == status.Stale || r.Code == status.Overloaded || r.Code == status.DataLoss || r.Code == status.Archived
+	return r.Code == status.OK || r.Code == status.Stale || r.Code == status.Overloaded || r.Code == status.DataLoss ||
+		r.Code == status.Archived
 }
 
 // sendBatch returns an error only if the outcomes are unknown.
@@ -126,7 +128,8 @@ func (s *Service) sendBatch(uploads []*content.Upload) ([]copyResult, error) {
 	batch := &copyBatch{Requests: make([]copyRequest, len(uploads))}
 	for index, upload := range uploads {
 		batch.Requests[index] = copyRequest{
-			Key: upload.Key, Snapshot: *upload.Snapshot, Origin: upload.Origin, Replaced: upload.Replaced, Fallbacks: upload.Fallbacks, EncryptionSources: upload.EncryptionSources,
+			Key: upload.Key, Snapshot: *upload.Snapshot, Origin: upload.Origin, Replaced: upload.Replaced,
+			Fallbacks: upload.Fallbacks, EncryptionSources: upload.EncryptionSources,
 			KeepAttributes: upload.KeepAttributes, UserMetadata: upload.UserMetadata,
 			ETag: upload.Condition.ETag, IssuedAt: sample.convertTime(upload.Condition.IssuedAt),
 		}
@@ -146,7 +149,8 @@ func (s *Service) acquirePeer() (selected *peer, sample clockSample) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, member := range members {
-		if member.ID == s.localID || member.State != membership.StateActive || member.IsDown || member.IsImpaired || member.IsDegraded || member.IsSlow {
+		if member.ID == s.localID || member.State != membership.StateActive || member.IsDown || member.IsImpaired ||
+			member.IsDegraded || member.IsSlow {
 			continue
 		}
 		candidate := s.peers[member.ID]
@@ -154,7 +158,8 @@ func (s *Service) acquirePeer() (selected *peer, sample clockSample) {
 			candidate = &peer{id: member.ID}
 			s.peers[member.ID] = candidate
 		}
-		if now >= candidate.exclusionEnd && candidate.batchCount < maxPeerBatchCount && (selected == nil || candidate.batchCount < selected.batchCount) {
+		if now >= candidate.exclusionEnd && candidate.batchCount < maxPeerBatchCount &&
+			(selected == nil || candidate.batchCount < selected.batchCount) {
 			selected, sample = candidate, candidate.sample
 		}
 	}

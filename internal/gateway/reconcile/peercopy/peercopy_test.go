@@ -74,12 +74,13 @@ func TestSenderRepeatsOnlyCopiesThatWereNotSent(t *testing.T) {
 
 func TestLostCallHasUnknownOutcomeAndExcludesPeer(t *testing.T) {
 	f, upload := newFixture(), &content.Upload{Snapshot: &model.Snapshot{}}
-	rpc.Handle(f.peerMux, copyObjects, pki.RoleNode, func(_ context.Context, _ *rpc.Conn, batch *copyBatch) (*copyReply, error) {
-		if len(batch.Requests) > 0 {
-			return nil, errDisconnected
-		}
-		return &copyReply{Time: clock.Now()}, nil
-	})
+	rpc.Handle(f.peerMux, copyObjects, pki.RoleNode,
+		func(_ context.Context, _ *rpc.Conn, batch *copyBatch) (*copyReply, error) {
+			if len(batch.Requests) > 0 {
+				return nil, errDisconnected
+			}
+			return &copyReply{Time: clock.Now()}, nil
+		})
 	_, err := f.sender.Copy(t.Context(), upload)
 	require.True(t, bucket.IsOutcomeUnknown(err))
 	require.Zero(t, f.localCopyCount.Load())
@@ -92,13 +93,16 @@ func TestCopyKeepsItsAgeOnTheClockOfThePeer(t *testing.T) {
 	const age = 30 * time.Second
 	for _, offset := range []time.Duration{-time.Hour, 0, time.Hour} {
 		f, ages := newFixture(), make(chan time.Duration, 1)
-		rpc.Handle(f.peerMux, copyObjects, pki.RoleNode, func(_ context.Context, _ *rpc.Conn, batch *copyBatch) (*copyReply, error) {
-			for _, request := range batch.Requests {
-				ages <- clock.Now() + offset - request.IssuedAt
-			}
-			return &copyReply{make([]copyResult, len(batch.Requests)), clock.Now() + offset}, nil
+		rpc.Handle(f.peerMux, copyObjects, pki.RoleNode,
+			func(_ context.Context, _ *rpc.Conn, batch *copyBatch) (*copyReply, error) {
+				for _, request := range batch.Requests {
+					ages <- clock.Now() + offset - request.IssuedAt
+				}
+				return &copyReply{make([]copyResult, len(batch.Requests)), clock.Now() + offset}, nil
+			})
+		_, err := f.sender.Copy(t.Context(), &content.Upload{
+			Snapshot: &model.Snapshot{}, Condition: bucket.Condition{IssuedAt: clock.Now() - age},
 		})
-		_, err := f.sender.Copy(t.Context(), &content.Upload{Snapshot: &model.Snapshot{}, Condition: bucket.Condition{IssuedAt: clock.Now() - age}})
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, <-ages, age)
 	}
@@ -108,7 +112,9 @@ func TestPeerCannotRenewCopy(t *testing.T) {
 	peer := &Service{upload: func(ctx context.Context, upload *content.Upload) (model.ObjectRef, error) {
 		return model.ObjectRef{}, upload.Confirm(ctx)
 	}}
-	require.Equal(t, copyResult{Code: status.Unavailable, Cause: errExpired.Error()}, peer.runCopy(t.Context(), &copyRequest{}))
+	require.Equal(t, copyResult{
+		Code: status.Unavailable, Cause: errExpired.Error(),
+	}, peer.runCopy(t.Context(), &copyRequest{}))
 }
 
 func TestDegradedPeerGetsNoCopy(t *testing.T) {

@@ -11,7 +11,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-var errExpired = status.Errorf(status.Unavailable, "the copy is older than %v, and only the leader of its key can renew it", bucket.MaxIssueAge)
+var errExpired = status.Errorf(status.Unavailable,
+	"the copy is older than %v, and only the leader of its key can renew it", bucket.MaxIssueAge)
 
 func (s *Service) serveBatch(ctx context.Context, _ *rpc.Conn, batch *copyBatch) (*copyReply, error) {
 	results := make([]copyResult, len(batch.Requests))
@@ -25,7 +26,8 @@ func (s *Service) serveBatch(ctx context.Context, _ *rpc.Conn, batch *copyBatch)
 
 func (s *Service) runCopy(ctx context.Context, request *copyRequest) copyResult {
 	object, err := s.upload(ctx, &content.Upload{
-		Key: request.Key, Snapshot: &request.Snapshot, Origin: request.Origin, Replaced: request.Replaced, Fallbacks: request.Fallbacks, EncryptionSources: request.EncryptionSources,
+		Key: request.Key, Snapshot: &request.Snapshot, Origin: request.Origin, Replaced: request.Replaced,
+		Fallbacks: request.Fallbacks, EncryptionSources: request.EncryptionSources,
 		KeepAttributes: request.KeepAttributes, UserMetadata: request.UserMetadata,
 		Condition: bucket.Condition{ETag: request.ETag, IssuedAt: request.IssuedAt},
 		Confirm:   func(context.Context) error { return errExpired },

@@ -27,7 +27,8 @@ var (
 	MarkEntry = statemachine.NewCommand[model.Location, wire.Empty](331, "namespace.mark_entry")
 	// AddSubdirectories creates the implicit directories that are missing. It returns the id of each
 	// directory, or 0 where the parent is stale or is known not to have that subdirectory.
-	AddSubdirectories = statemachine.NewCommand[SubdirectoryBatch, namespace.DirectoryList](332, "namespace.add_subdirectories")
+	AddSubdirectories = statemachine.NewCommand[SubdirectoryBatch, namespace.DirectoryList](332,
+		"namespace.add_subdirectories")
 	// ApplyListings records the start, the objects and the end of listings.
 	ApplyListings = statemachine.NewCommand[ListingBatch, wire.Empty](333, "namespace.apply_listings")
 	// SaveCheckpoint stores a checkpoint, or deletes it if it has no ranges. GetCheckpoint reads it.

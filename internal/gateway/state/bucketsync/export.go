@@ -29,7 +29,9 @@ func getPrefixDirectory(reader kv.Reader, id model.InodeID, prefix string) (*nam
 }
 
 // findComponentEntry returns the location of the file whose key ends in component, and the entry there or nil.
-func findComponentEntry(reader kv.Reader, directory model.InodeID, component string) (model.Location, *namespace.Entry) {
+func findComponentEntry(
+	reader kv.Reader, directory model.InodeID, component string,
+) (model.Location, *namespace.Entry) {
 	location := model.Location{Directory: directory, Name: keymap.EncodeFileName(component)}
 	entry := namespace.LoadEntry(reader, location)
 	if entry != nil && entry.IsDirectory() {
@@ -71,11 +73,13 @@ func getExportSources(view *statemachine.View, query *KeyLocations) (*ExportSour
 	return reply, nil
 }
 
-// acceptsForwardedExport reports whether entry, which was renamed during export, can use it as the source of its own export.
+// acceptsForwardedExport reports whether entry, which was renamed during export, can use it as the source of its own
+// export.
 func acceptsForwardedExport(txn *statemachine.Txn, entry *namespace.Entry, export *keytable.Export) bool {
 	key := namespace.LoadParent(txn, entry).GetKey(entry.GetRef().Location.Name, model.KindFile)
 	hasOwnVersion := entry.Sync.Source != nil && entry.Sync.Source.Key == key
-	return !hasOwnVersion && !entry.Unsaved && export.Revision > entry.Stat.ImportRevision && export.Change > entry.Sync.Change &&
+	return !hasOwnVersion && !entry.Unsaved && export.Revision > entry.Stat.ImportRevision &&
+		export.Change > entry.Sync.Change &&
 		(export.Change < entry.Change || export.Change == entry.Change && export.Revision == entry.Stat.Revision)
 }
 
@@ -109,20 +113,24 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 	}
 	var notices []keytable.Notice
 	if previous := entry.Sync.Source; previous != nil && previous.Key != object.Key {
-		notices = append(notices, keytable.Notice{Key: previous.Key, Released: previous.Version, Class: export.Class, Owner: entry.GetSourceOwner()})
+		notices = append(notices, keytable.Notice{
+			Key: previous.Key, Released: previous.Version, Class: export.Class, Owner: entry.GetSourceOwner(),
+		})
 	}
 	key := namespace.LoadParent(txn, entry).GetKey(entry.GetRef().Location.Name, model.KindFile)
 	if key != object.Key {
 		notices = append(notices, keytable.Notice{Key: key, Class: export.Class})
 	}
-	if entry.NeedsMetadata && (entry.Sync.HasUnreadPredecessor || entry.Conflict == nil) && entry.Sync.ImportedSource == nil {
+	if entry.NeedsMetadata && (entry.Sync.HasUnreadPredecessor || entry.Conflict == nil) &&
+		entry.Sync.ImportedSource == nil {
 		entry.Sync.ImportedSource = entry.Sync.Source
 	}
 	entry.Sync.Source, entry.Sync.Change, entry.Sync.Revision = object, export.Change, export.Revision
 	if export.Change == entry.Change {
 		entry.Sync.PermissionChange = nil
 	}
-	if export.ForwardCount == 0 || key == object.Key { // Otherwise the export to key must still inherit that name's metadata.
+	// Otherwise the export to key must still inherit that name's metadata.
+	if export.ForwardCount == 0 || key == object.Key {
 		entry.Sync.Replaced, entry.Sync.Fallbacks, entry.Sync.OriginalKey, entry.Sync.OriginalBase = nil, nil, "", nil
 		entry.Sync.ReplacedPermissions = nil
 	}

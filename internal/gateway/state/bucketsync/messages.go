@@ -7,7 +7,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple KeyLocation KeyLocations ExportSources Subdirectory SubdirectoryBatch ListedObject Listing ListingBatch KeyRange
+//msgp:vartuple KeyLocation KeyLocations ExportSources Subdirectory SubdirectoryBatch ListedObject Listing ListingBatch
+//msgp:vartuple KeyRange
 //msgp:vartuple ImportCheckpoint SummaryQuery MetadataBatch EntrySummary EntrySummaries WalkPosition WalkInfo WalkList
 
 // KeyLocation is a key and the directory that its prefix resolved to.

@@ -10,7 +10,8 @@ import (
 func (s *EntrySummaries) addEntry(reader kv.Reader, entry *namespace.Entry) {
 	if entry.IsVisible() {
 		s.Entries = append(s.Entries, EntrySummary{
-			Location: entry.GetRef().Location, Stat: entry.Stat, Change: entry.Change, Sync: entry.Sync, Unsaved: entry.Unsaved, NeedsMetadata: entry.NeedsMetadata,
+			Location: entry.GetRef().Location, Stat: entry.Stat, Change: entry.Change, Sync: entry.Sync, Unsaved: entry.Unsaved,
+			NeedsMetadata: entry.NeedsMetadata,
 		})
 	}
 	if entry.IsVisible() && entry.NeedsMetadata {

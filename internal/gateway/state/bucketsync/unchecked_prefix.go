@@ -17,7 +17,8 @@ const maxUncheckedPrefixCount = 4
 
 var (
 	// AddUncheckedPrefixes records the UncheckedPrefixes of an update, and ignores its Prefix and Order.
-	AddUncheckedPrefixes = statemachine.NewCommand[namespace.PrefixUpdate, wire.Empty](477, "namespace.add_unchecked_prefixes")
+	AddUncheckedPrefixes = statemachine.NewCommand[namespace.PrefixUpdate, wire.Empty](477,
+		"namespace.add_unchecked_prefixes")
 	// DropMovedFile replaces a file by a conflict copy, if its source is still one of Objects.
 	DropMovedFile = statemachine.NewCommand[namespace.DeletedVersions, wire.Empty](478, "namespace.drop_moved_file")
 	// DropDeletedFile is DropMovedFile that makes no copy of an unchanged file.
@@ -40,7 +41,9 @@ func mergeUncheckedPrefixes(directory *namespace.Directory, additions []namespac
 			prefixes = append(prefixes, addition)
 		}
 	}
-	slices.SortStableFunc(prefixes, func(a, b namespace.UncheckedPrefix) int { return cmp.Compare(b.RenameTime, a.RenameTime) })
+	slices.SortStableFunc(prefixes, func(a, b namespace.UncheckedPrefix) int {
+		return cmp.Compare(b.RenameTime, a.RenameTime)
+	})
 	directory.Sync.UncheckedPrefixes = prefixes[:min(len(prefixes), maxUncheckedPrefixCount)]
 }
 
@@ -54,7 +57,8 @@ func dropUnmovedFile(txn *statemachine.Txn, request *namespace.DeletedVersions) 
 
 func dropReferringFile(txn *statemachine.Txn, request *namespace.DeletedVersions, needsCopy bool) (*wire.Empty, error) {
 	entry := namespace.LoadReferencedEntry(txn, request.File)
-	if entry != nil && entry.State == namespace.EntryLive && entry.Sync.GetMovedObject() != nil && slices.Contains(request.Objects, *entry.Sync.GetMovedObject()) {
+	if entry != nil && entry.State == namespace.EntryLive && entry.Sync.GetMovedObject() != nil &&
+		slices.Contains(request.Objects, *entry.Sync.GetMovedObject()) {
 		dropFileOfDeletedKey(txn, entry, needsCopy)
 	}
 	return nil, nil

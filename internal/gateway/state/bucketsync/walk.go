@@ -25,7 +25,8 @@ type WalkStarted struct{}
 func getPrefixUpdate(view *statemachine.View, directory *model.FileRef) (*namespace.PrefixUpdate, error) {
 	entry := namespace.LoadReferencedEntry(view, *directory)
 	if entry == nil {
-		return nil, status.Errorf(status.Stale, "directory %d is no longer named %q", directory.Inode, directory.Location.Name)
+		return nil, status.Errorf(status.Stale, "directory %d is no longer named %q", directory.Inode,
+			directory.Location.Name)
 	}
 	return namespace.MakePrefixUpdate(namespace.LoadParent(view, entry), entry), nil
 }
@@ -36,7 +37,8 @@ func updatePrefix(txn *statemachine.Txn, update *namespace.PrefixUpdate) {
 		return
 	}
 	walk := &WalkInfo{Prefix: update.Prefix, PreviousPrefix: directory.Prefix}
-	if txn.ClusterVersion >= 3 && update.Order.RenameCount > directory.Sync.Order.RenameCount && namespace.AwaitsPrune(txn, directory.ID) {
+	if txn.ClusterVersion >= 3 && update.Order.RenameCount > directory.Sync.Order.RenameCount &&
+		namespace.AwaitsPrune(txn, directory.ID) {
 		namespace.QueueEmptyCheck(txn, directory.ID, namespace.FileSide) // A program has renamed this directory itself.
 	}
 	directory.StartMove(update)
@@ -62,7 +64,9 @@ func advanceWalks(txn *statemachine.Txn, position *WalkPosition) (*WalkPosition,
 	var ids []model.InodeID
 	var walks [][]byte
 	page := &namespace.DirectoryPage{After: max(position.Directory, 1) - 1, Limit: walkBatchSize / 4}
-	namespace.ScanDirectoryTable(txn, tableWalk, page, func(id model.InodeID, value []byte) { ids, walks = append(ids, id), append(walks, value) })
+	namespace.ScanDirectoryTable(txn, tableWalk, page, func(id model.InodeID, value []byte) {
+		ids, walks = append(ids, id), append(walks, value)
+	})
 	w, next := walker{txn: txn, remainingCount: cmp.Or(int(position.EntryLimit), walkBatchSize)}, &WalkPosition{}
 	for index := 0; index < len(ids) && w.remainingCount > 0; index++ {
 		next.Directory = ids[index]
@@ -74,7 +78,8 @@ func advanceWalks(txn *statemachine.Txn, position *WalkPosition) (*WalkPosition,
 		}
 	}
 	for _, notice := range w.notices { // the previous key is on this shard, unless the directory has moved before
-		next.MarkedShards = append(next.MarkedShards, uint32(txn.Shard), uint32(keytable.GetShard(notice.Key, txn.ShardCount)))
+		next.MarkedShards = append(next.MarkedShards, uint32(txn.Shard),
+			uint32(keytable.GetShard(notice.Key, txn.ShardCount)))
 	}
 	slices.Sort(next.MarkedShards)
 	next.MarkedShards = slices.Compact(next.MarkedShards)
@@ -97,7 +102,9 @@ func (w *walker) advanceWalk(directory *namespace.Directory, walk *WalkInfo) boo
 		} else {
 			entryKeys = append(entryKeys, namespace.MakeEntryKey(location))
 			previousKeys = append(previousKeys, walk.PreviousPrefix+location.Name)
-			w.notices = append(w.notices, keytable.Notice{Key: directory.GetKey(location.Name, model.KindFile), Class: keytable.ClassMove})
+			w.notices = append(w.notices, keytable.Notice{
+				Key: directory.GetKey(location.Name, model.KindFile), Class: keytable.ClassMove,
+			})
 			if entry := namespace.DecodeEntry(location, value); directory.ApplyPendingMove(entry) {
 				movedEntries = append(movedEntries, entry)
 			}

@@ -14,7 +14,9 @@ const maxDisplacedCount = 64
 
 // FindDisplaced returns the element of r.Displaced for version, or nil.
 func (r *Record) FindDisplaced(version model.VersionID) *DisplacedVersion {
-	if index := slices.IndexFunc(r.Displaced, func(displaced DisplacedVersion) bool { return displaced.ID == version }); index >= 0 {
+	if index := slices.IndexFunc(r.Displaced, func(displaced DisplacedVersion) bool {
+		return displaced.ID == version
+	}); index >= 0 {
 		return &r.Displaced[index]
 	}
 	return nil
@@ -23,7 +25,9 @@ func (r *Record) FindDisplaced(version model.VersionID) *DisplacedVersion {
 // addDisplacedBase runs when r gains an intent.
 func (r *Record) addDisplacedBase() {
 	if r.Intent.DisplacesBase && r.FindDisplaced(r.Base.ID) == nil {
-		r.Displaced = appendBounded(r.Displaced, DisplacedVersion{ID: r.Base.ID, IsReleased: !r.IsBaseNeeded()}, maxDisplacedCount)
+		r.Displaced = appendBounded(r.Displaced, DisplacedVersion{
+			ID: r.Base.ID, IsReleased: !r.IsBaseNeeded(),
+		}, maxDisplacedCount)
 	}
 }
 

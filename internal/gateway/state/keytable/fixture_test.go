@@ -55,7 +55,9 @@ func (f *fixture) ApplyExport(_ *statemachine.Txn, export *keytable.Export) []ke
 	return nil
 }
 
-func mustCall[Request, Response any](f *fixture, operation statemachine.Operation[Request, Response], request *Request) *Response {
+func mustCall[Request, Response any](
+	f *fixture, operation statemachine.Operation[Request, Response], request *Request,
+) *Response {
 	response, err := operation.Call(f.t.Context(), f, keyShard, request)
 	require.NoError(f.t, err)
 	return response
@@ -80,7 +82,9 @@ func (f *fixture) getStatistics() *keytable.Statistics {
 func (f *fixture) prepareTransition(transition keytable.Transition) func() bool {
 	transition.Key, transition.Sequence, transition.Generation = key, f.getRecord().Sequence, f.getStatistics().Generation
 	return func() bool {
-		return mustCall(f, keytable.Apply.Operation, &keytable.TransitionBatch{Transitions: []keytable.Transition{transition}}).Applied[0]
+		return mustCall(f, keytable.Apply.Operation, &keytable.TransitionBatch{
+			Transitions: []keytable.Transition{transition},
+		}).Applied[0]
 	}
 }
 
@@ -89,12 +93,16 @@ func (f *fixture) applyTransition(transition keytable.Transition) bool {
 }
 
 func makeImport(directory model.InodeID, id model.VersionID) keytable.Transition {
-	return keytable.Transition{Import: &keytable.Import{Directory: directory, Kind: model.KindFile, Version: makeVersion(id)}}
+	return keytable.Transition{
+		Import: &keytable.Import{Directory: directory, Kind: model.KindFile, Version: makeVersion(id)},
+	}
 }
 
 func makeIntent(nonce uint64) keytable.Transition {
 	file := model.FileRef{Location: model.Location{Directory: localDirectory, Name: "scan.pdf"}, Inode: 9}
-	return keytable.Transition{Intent: &keytable.Intent{ID: "export", MarkCount: 1, File: file, Nonce: nonce, Save: &keytable.ExportedSave{}}}
+	return keytable.Transition{
+		Intent: &keytable.Intent{ID: "export", MarkCount: 1, File: file, Nonce: nonce, Save: &keytable.ExportedSave{}},
+	}
 }
 
 func makeOutcome(nonce uint64, id model.VersionID) keytable.Transition {

@@ -120,7 +120,8 @@ func (r *Record) Knows(version model.VersionID) bool {
 		return version == r.Base.ID
 	}
 	hash := hashVersion(version)
-	return slices.Contains(r.History.Superseded, hash) || slices.Contains(r.History.Recovered, hash) || r.History.HasMarker(version)
+	return slices.Contains(r.History.Superseded, hash) || slices.Contains(r.History.Recovered, hash) ||
+		r.History.HasMarker(version)
 }
 
 // FindBurial returns the deletion in which the gateway created marker to delete a version other than
@@ -210,7 +211,9 @@ func listBases(view *statemachine.View, query *RangeQuery) (*RangeReply, error) 
 }
 
 // GroupByShard calls send once for each shard of items, in an order that depends only on items.
-func GroupByShard[Item any](items []Item, getShard func(*Item) statemachine.ShardID, send func(statemachine.ShardID, []Item)) {
+func GroupByShard[Item any](
+	items []Item, getShard func(*Item) statemachine.ShardID, send func(statemachine.ShardID, []Item),
+) {
 	if len(items) == 1 {
 		send(getShard(&items[0]), items)
 		return

@@ -14,7 +14,8 @@ import (
 
 func TestRepeatedOrLateImportHasNoEffect(t *testing.T) {
 	f := newFixture(t)
-	importOlder, importNewer := f.prepareTransition(makeImport(localDirectory, "v1")), f.prepareTransition(makeImport(localDirectory, "v2"))
+	importOlder := f.prepareTransition(makeImport(localDirectory, "v1"))
+	importNewer := f.prepareTransition(makeImport(localDirectory, "v2"))
 	require.True(t, importNewer())
 	require.False(t, importNewer())
 	require.False(t, importOlder())
@@ -30,7 +31,8 @@ func TestRefusedImportKeepsTheBase(t *testing.T) {
 		f.refusesImports = true
 		f.applyTransition(makeImport(directory, "v2"))
 		f.DeliverAll()
-		require.Equal(t, makeVersion("v1"), mustCall(f, keytable.GetRecord.Operation, &keytable.KeyQuery{Key: key}).Record.Base)
+		require.Equal(t, makeVersion("v1"),
+			mustCall(f, keytable.GetRecord.Operation, &keytable.KeyQuery{Key: key}).Record.Base)
 	}
 }
 
@@ -97,7 +99,8 @@ func TestLateWriteIsMarkedForReplacementAndNeverImported(t *testing.T) {
 	require.True(t, f.applyTransition(makeIntent(2)))
 	require.True(t, f.applyTransition(makeOutcome(2, "v2")))
 	require.Equal(t, []keytable.AbandonedWrite{{Nonce: 1, Size: new(uint64)}}, f.getRecord().Abandoned)
-	require.True(t, f.applyTransition(keytable.Transition{LateWrite: &keytable.LateWrite{Nonce: 1, Version: makeVersion("late")}}))
+	require.True(t,
+		f.applyTransition(keytable.Transition{LateWrite: &keytable.LateWrite{Nonce: 1, Version: makeVersion("late")}}))
 	record := f.getRecord()
 	require.Equal(t, makeVersion("v2"), record.Base)
 	require.Equal(t, makeVersion("late"), record.GetCurrent())
@@ -142,7 +145,8 @@ func TestOldObservationNeverRestoresADeletedKey(t *testing.T) {
 		f.Update(keyShard, func(txn *statemachine.Txn) {
 			keys, err := keytable.ReadListedRange(txn, key, key, 0)
 			require.Equal(t, generation >= 2, status.Is(err, status.Stale))
-			require.False(t, err == nil && keys.AdoptKey(txn, &keytable.Import{Key: key, Version: makeVersion("v1")}, func() bool { return true }))
+			require.False(t, err == nil &&
+				keys.AdoptKey(txn, &keytable.Import{Key: key, Version: makeVersion("v1")}, func() bool { return true }))
 		})
 		f.advanceGeneration()
 	}
@@ -151,10 +155,14 @@ func TestOldObservationNeverRestoresADeletedKey(t *testing.T) {
 func TestListBasesPagesThroughTheExistingKeysOfOneDirectory(t *testing.T) {
 	f, batch := newFixture(t), &keytable.TransitionBatch{}
 	for name, id := range map[string]model.VersionID{"a": "v1", "b": "", "b/nested": "v2", "c": "v3", "d": "v4"} {
-		batch.Transitions = append(batch.Transitions, keytable.Transition{Key: "claims/" + name, Import: makeImport(localDirectory, id).Import})
+		batch.Transitions = append(batch.Transitions, keytable.Transition{
+			Key: "claims/" + name, Import: makeImport(localDirectory, id).Import,
+		})
 	}
 	mustCall(f, keytable.Apply.Operation, batch)
-	all := []keytable.KeyVersion{{Key: "claims/a", Version: "v1"}, {Key: "claims/c", Version: "v3"}, {Key: "claims/d", Version: "v4"}}
+	all := []keytable.KeyVersion{
+		{Key: "claims/a", Version: "v1"}, {Key: "claims/c", Version: "v3"}, {Key: "claims/d", Version: "v4"},
+	}
 	for query, expected := range map[keytable.RangeQuery][]keytable.KeyVersion{
 		{Limit: 10}: all,
 		{Limit: 2}:  all[:2],
@@ -171,7 +179,9 @@ func TestInvalidImportIsRejected(t *testing.T) {
 		{Directory: model.MakeInodeID(shardCount+1, keyShard, 1)},
 		{Directory: localDirectory, Kind: model.KindDirectory},
 	} {
-		_, err := keytable.Apply.Call(t.Context(), f, keyShard, &keytable.TransitionBatch{Transitions: []keytable.Transition{{Key: key, Import: &request}}})
+		_, err := keytable.Apply.Call(t.Context(), f, keyShard, &keytable.TransitionBatch{
+			Transitions: []keytable.Transition{{Key: key, Import: &request}},
+		})
 		require.Equal(t, status.InvalidArgument, status.GetCode(err))
 	}
 }

@@ -18,7 +18,8 @@ func (r *Record) recordImport(version Version, stamp []byte) {
 
 func makeLastImportKey(key string) []byte { return append([]byte{tableLastImport}, key...) }
 
-// archiveLastImport runs before the record of key is deleted. The row never expires, since a file of any age can be renamed to the key.
+// archiveLastImport runs before the record of key is deleted. The row never expires, since a file of any age can be
+// renamed to the key.
 func archiveLastImport(txn *statemachine.Txn, key string, record *Record) {
 	switch last := record.LastImport; {
 	case last == nil:

@@ -40,30 +40,38 @@ func (w *AbandonedWrite) IsDeleteOf(version model.VersionID) bool {
 
 // HasAbandonedDelete reports whether a delete with the condition etag can still take effect.
 func (r *Record) HasAbandonedDelete(etag string) bool {
-	return etag != "" && slices.ContainsFunc(r.Abandoned, func(write AbandonedWrite) bool { return write.DeletedETag == etag })
+	return etag != "" &&
+		slices.ContainsFunc(r.Abandoned, func(write AbandonedWrite) bool { return write.DeletedETag == etag })
 }
 
 // attributeMarkerDelete takes the first removal of a directory marker for the abandoned delete, so the
 // namespace restores it once. All markers have one ETag, and an object client must be able to delete one.
 func (r *Record) attributeMarkerDelete(request *Import) {
-	if request.IsRacing && request.Directory != 0 && !request.Version.Exists() && r.Base.Size == 0 && strings.HasSuffix(request.Key, "/") {
-		r.Abandoned = slices.DeleteFunc(r.Abandoned, func(write AbandonedWrite) bool { return write.DeletedETag == r.Base.ETag })
+	if request.IsRacing && request.Directory != 0 && !request.Version.Exists() && r.Base.Size == 0 &&
+		strings.HasSuffix(request.Key, "/") {
+		r.Abandoned = slices.DeleteFunc(r.Abandoned, func(write AbandonedWrite) bool {
+			return write.DeletedETag == r.Base.ETag
+		})
 	}
 }
 
 // exemptCurrentFromAudit keeps the last known version from passing for one that a late write shadowed.
 func (r *Record) exemptCurrentFromAudit() {
-	if current, history := r.GetCurrent(), r.History; current.Exists() && history != nil && !slices.Contains(history.Recovered, hashVersion(current.ID)) {
+	if current, history := r.GetCurrent(), r.History; current.Exists() && history != nil &&
+		!slices.Contains(history.Recovered, hashVersion(current.ID)) {
 		history.Recovered = appendBounded(history.Recovered, hashVersion(current.ID), maxRecoveredCount)
 	}
 }
 
 // adoptLateWrite marks the key, so that the next export replaces write with the namespace's state.
 func adoptLateWrite(txn *statemachine.Txn, key string, record *Record, write *LateWrite) {
-	record.Abandoned = slices.DeleteFunc(record.Abandoned, func(other AbandonedWrite) bool { return other.DeletedETag == "" && other.Nonce == write.Nonce })
+	record.Abandoned = slices.DeleteFunc(record.Abandoned, func(other AbandonedWrite) bool {
+		return other.DeletedETag == "" && other.Nonce == write.Nonce
+	})
 	record.exemptCurrentFromAudit()
 	record.setLate(&write.Version)
-	if txn.ClusterVersion >= 3 { // Record.Abandoned no longer identifies the write, and a late delete can rank directly above it.
+	// Record.Abandoned no longer identifies the write, and a late delete can rank directly above it.
+	if txn.ClusterVersion >= 3 {
 		record.exemptCurrentFromAudit()
 	}
 	record.Sequence++

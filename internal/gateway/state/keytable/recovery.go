@@ -13,7 +13,8 @@ const resetBatchLength = 4096
 // AuditTables are the tables that a recovery passes to ResetRecords instead of clearing them.
 var AuditTables = []byte{tableRecord, tableTombstone, tableGeneration, tableLastImport}
 
-// RecordDirectWrite lets the audit find an upload that completes below a write. It precedes a write of an object, and follows a delete.
+// RecordDirectWrite lets the audit find an upload that completes below a write. It precedes a write of an object, and
+// follows a delete.
 var RecordDirectWrite = statemachine.NewCommand[DirectWrite, wire.Empty](729, "keytable.record_direct_write")
 
 // RegisterRecovery adds RecordDirectWrite to registry.

@@ -16,8 +16,10 @@ func (b *TransitionBatch) Validate(shardCount int) (err error) {
 		}
 		if request := b.Transitions[index].Import; request != nil && request.Directory != 0 {
 			err = cmp.Or(err, request.Directory.ValidateDirectory(shardCount))
-			if key := b.Transitions[index].Key; request.Kind == model.KindDirectory && (request.Version.Size > 0 || key != "" && !strings.HasSuffix(key, "/")) {
-				return status.Errorf(status.InvalidArgument, "key %q with %d bytes is not a directory marker", key, request.Version.Size)
+			if key := b.Transitions[index].Key; request.Kind == model.KindDirectory &&
+				(request.Version.Size > 0 || key != "" && !strings.HasSuffix(key, "/")) {
+				return status.Errorf(status.InvalidArgument, "key %q with %d bytes is not a directory marker", key,
+					request.Version.Size)
 			}
 		}
 	}

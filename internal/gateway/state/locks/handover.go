@@ -25,7 +25,8 @@ func (s *Set) FindSuccessorOf(owner model.Lock) (epoch model.LeaseEpoch, waiterI
 	return successor.lock.Epoch, successor.id, exists && hasSameOwner(*held, owner)
 }
 
-// CompleteHandover gives the lock to the waiter that its owner has seen granted, and reports whether that was still queued.
+// CompleteHandover gives the lock to the waiter that its owner has seen granted, and reports whether that was still
+// queued.
 func (s *Set) CompleteHandover(owner model.Lock, grantedWaiterID uint64) bool {
 	held, successor, exists := s.findSuccessor(owner.Flock)
 	if !exists || successor.id != grantedWaiterID || !hasSameOwner(successor.lock, owner) {

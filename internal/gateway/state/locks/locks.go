@@ -60,7 +60,9 @@ func CopyForRename(txn *statemachine.Txn, inode, destination model.InodeID) *Rec
 	}
 	lockSet.Destination = destination
 	kv.SetRecord(txn, makeLocksKey(inode), lockSet.Record)
-	return &Record{File: lockSet.File, Held: lockSet.held.listLocks(), Waiters: lockSet.loadQueue(), Separated: lockSet.Separated}
+	return &Record{
+		File: lockSet.File, Held: lockSet.held.listLocks(), Waiters: lockSet.loadQueue(), Separated: lockSet.Separated,
+	}
 }
 
 // Delete removes lockSet and its pages from the table.

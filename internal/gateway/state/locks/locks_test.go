@@ -17,7 +17,10 @@ func TestWaitersAreGrantedInOrderAsLeasesEnd(t *testing.T) {
 	const inode, leaseCount = 7, model.LeaseEpoch(50)
 	txn := statemachine.NewRegistry().NewTxn(kv.NewMemory(), statemachine.LogPosition{Shard: 1, ShardCount: 1})
 	makeRequest := func(epoch model.LeaseEpoch) *protocol.LockRequest {
-		return &protocol.LockRequest{ID: model.RequestID{Epoch: epoch}, WaiterID: 1, Lock: model.Lock{Epoch: epoch, Mode: model.LockExclusive, End: model.LockEnd}}
+		return &protocol.LockRequest{
+			ID: model.RequestID{Epoch: epoch}, WaiterID: 1,
+			Lock: model.Lock{Epoch: epoch, Mode: model.LockExclusive, End: model.LockEnd},
+		}
 	}
 	set := locks.NewSet(txn, &locks.Record{File: model.FileRef{Inode: inode}})
 	for epoch := model.LeaseEpoch(1); epoch <= leaseCount; epoch++ {

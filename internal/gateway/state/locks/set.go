@@ -43,7 +43,8 @@ func (s *Set) isHolder(request model.Lock) bool {
 // IsGranted reports whether the owner of request holds its whole range in its mode.
 func (s *Set) IsGranted(request model.Lock) bool {
 	return s.held.findLock(request.Start, request.Start, func(held model.Lock) bool {
-		return hasSameOwner(held, request) && held.Mode == request.Mode && held.Start <= request.Start && request.End <= held.End
+		return hasSameOwner(held, request) && held.Mode == request.Mode && held.Start <= request.Start &&
+			request.End <= held.End
 	}) != nil
 }
 
@@ -127,7 +128,9 @@ func (s *Set) IsLockedEntirely() bool {
 
 // findEntireLock returns the exclusive lock on every byte of one lock space, or nil.
 func (s *Set) findEntireLock(isFlock bool) *model.Lock {
-	return s.held.findLock(0, 0, func(held model.Lock) bool { return held.Flock == isFlock && held.IsEntire(model.LockExclusive) })
+	return s.held.findLock(0, 0, func(held model.Lock) bool {
+		return held.Flock == isFlock && held.IsEntire(model.LockExclusive)
+	})
 }
 
 // VisitLocks visits the held locks, and then the queued requests in order.

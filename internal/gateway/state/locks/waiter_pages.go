@@ -60,7 +60,8 @@ func (s *Set) countWaiters() int { return s.getHead().getLength() + s.Backlog.Wa
 
 // isBacklogBlocked reports whether the held locks rule out a grant to any waiter in the pages.
 func (s *Set) isBacklogBlocked() bool {
-	return (!s.Backlog.HasFlocks || s.findEntireLock(true) != nil) && (!s.Backlog.HasRangeLocks || s.findEntireLock(false) != nil)
+	return (!s.Backlog.HasFlocks || s.findEntireLock(true) != nil) &&
+		(!s.Backlog.HasRangeLocks || s.findEntireLock(false) != nil)
 }
 
 // addWaiter queues added behind every other waiter.
@@ -75,7 +76,8 @@ func (s *Set) addWaiter(txn kv.Txn, added waiter) {
 func (s *Set) appendToBacklog(txn kv.Txn, added waiterQueue) {
 	backlog := &s.Backlog
 	for next := range added.listWaiters() {
-		backlog.HasFlocks, backlog.HasRangeLocks = backlog.HasFlocks || next.lock.Flock, backlog.HasRangeLocks || !next.lock.Flock
+		backlog.HasFlocks = backlog.HasFlocks || next.lock.Flock
+		backlog.HasRangeLocks = backlog.HasRangeLocks || !next.lock.Flock
 	}
 	id := backlog.FirstPage + uint64(backlog.WaiterCount/pageWaiterCount)
 	var lastPage waiterQueue

@@ -18,7 +18,9 @@ func relocateEntry(txn *statemachine.Txn, entry *Entry, name string) {
 
 // forwardTo sends the handles and locks of an inode to entry, from another name in its directory.
 func forwardTo(txn *statemachine.Txn, entry *Entry) {
-	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalRenamed, Location: entry.location, RenameCount: entry.RenameCount})
+	putForward(txn, entry.Stat.Inode, &Forward{
+		RemovalReason: RemovalRenamed, Location: entry.location, RenameCount: entry.RenameCount,
+	})
 	if lockSet := locks.Load(txn, entry.Stat.Inode); lockSet != nil {
 		lockSet.File = entry.GetRef()
 		commitLocks(txn, lockSet)

@@ -28,7 +28,8 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 		return newResult(protocol.OutcomeExisted, entry), nil
 	}
 	outcome := protocol.OutcomeApplied
-	if displaced := entry.Displaced; displaced != nil && request.SavedRevision != 0 && request.SavedRevision == displaced.Revision {
+	if displaced := entry.Displaced; displaced != nil && request.SavedRevision != 0 &&
+		request.SavedRevision == displaced.Revision {
 		if file, err = resolveFile(txn, &command.Origin, displaced.Copy); err != nil {
 			return nil, err
 		} else if file.entry == nil {
@@ -39,7 +40,8 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	if err := cmp.Or(entry.checkOwner(request.RequiredOwner), checkSquashedChange(command, entry)); err != nil {
 		return nil, err
 	}
-	if entry.IsUnreadable() && request.Mask&protocol.SetPermissions != 0 { // the stored permissions would replace the change
+	// the stored permissions would replace the change
+	if entry.IsUnreadable() && request.Mask&protocol.SetPermissions != 0 {
 		return nil, errUnreadable
 	}
 	if result := requirePreparation(&command.Origin, entry); result != nil {
@@ -59,7 +61,8 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	entry.updatePendingPermissions(request)
 	entry.recordPermissionChange(txn, request)
 	if request.ClearsPrivileges {
-		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, model.ClearPrivileges(entry.Stat.Attributes.Mode)
+		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode,
+			model.ClearPrivileges(entry.Stat.Attributes.Mode)
 	}
 	previous, attributes := entry.Stat.Attributes, &entry.Stat.Attributes
 	request.Mask.Copy(attributes, &request.Attributes)
@@ -86,7 +89,8 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 // inheritExtendedAttributes gives the conflict copy e those of original, which may be nil.
 func (e *Entry) inheritExtendedAttributes(txn *statemachine.Txn, original *Entry) {
 	if original != nil && txn.ClusterVersion >= 3 {
-		e.ExtendedAttributes, e.Stat.HasExtendedAttributes = slices.Clone(original.ExtendedAttributes), len(original.ExtendedAttributes) > 0
+		e.ExtendedAttributes, e.Stat.HasExtendedAttributes = slices.Clone(original.ExtendedAttributes),
+			len(original.ExtendedAttributes) > 0
 	}
 }
 
@@ -114,7 +118,8 @@ func changeExtendedAttribute(txn *statemachine.Txn, entry *Entry, change *protoc
 		byteCount = max(byteCount, listByteCount)
 	}
 	if byteCount > maxExtendedAttributeBytes {
-		return status.Errorf(status.NoSpace, "extended attributes would have %d bytes; the limit is %d", byteCount, maxExtendedAttributeBytes)
+		return status.Errorf(status.NoSpace, "extended attributes would have %d bytes; the limit is %d", byteCount,
+			maxExtendedAttributeBytes)
 	}
 	entry.ExtendedAttributes, entry.Stat.HasExtendedAttributes = list, len(list) > 0
 	return nil

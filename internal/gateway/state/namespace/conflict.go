@@ -28,7 +28,9 @@ const (
 
 // createConflictCopy stores content (its kind, attributes, size and extents) as a new sibling of
 // name, and schedules its export.
-func createConflictCopy(txn *statemachine.Txn, directory *Directory, name string, content *model.Snapshot, writer Author, cause string) *Entry {
+func createConflictCopy(
+	txn *statemachine.Txn, directory *Directory, name string, content *model.Snapshot, writer Author, cause string,
+) *Entry {
 	entry := NewEntry(txn, model.Location{Directory: directory.ID}, content.Stat.Kind, 0, content.Stat.Attributes)
 	entry.restrictToWinner(txn, directory, name)
 	entry.location = chooseConflictLocation(txn, directory, name, entry.Stat.Inode, writer.host)
@@ -51,7 +53,8 @@ func (e *Entry) restrictToWinner(txn *statemachine.Txn, directory *Directory, na
 	}
 }
 
-// restrictSuperseded applies the change of the attributes in mask to the object write that can still become a conflict copy of e.
+// restrictSuperseded applies the change of the attributes in mask to the object write that can still become a conflict
+// copy of e.
 func (e *Entry) restrictSuperseded(txn *statemachine.Txn, mask protocol.AttributeMask) {
 	if write := e.Superseded; write != nil && write.Kind == model.KindFile && mask&protocol.SetPermissions != 0 {
 		if write.Stamp.Inode == e.Stat.Inode { // An earlier file of the name can belong to another user.
@@ -66,7 +69,9 @@ func newConflict(txn *statemachine.Txn, directory *Directory, name, host, cause 
 }
 
 // chooseConflictLocation returns a free location beside name for the conflict copy inode.
-func chooseConflictLocation(txn *statemachine.Txn, directory *Directory, name string, inode model.InodeID, host string) model.Location {
+func chooseConflictLocation(
+	txn *statemachine.Txn, directory *Directory, name string, inode model.InodeID, host string,
+) model.Location {
 	limit := directory.getNameLimit(keymap.MaxPortableNameBytes)
 	if txn.ClusterVersion < 3 {
 		limit = directory.getNameLimit(keymap.MaxNameBytes)
@@ -74,7 +79,9 @@ func chooseConflictLocation(txn *statemachine.Txn, directory *Directory, name st
 	for attempt := 0; ; attempt++ {
 		hash := hashConflictName(inode, attempt)
 		// If every name that fits is taken, a key that cannot be exported is better than lost data.
-		location := model.Location{Directory: directory.ID, Name: formatConflictName(name, host, txn.Time, hash, limit+attempt/1000)}
+		location := model.Location{
+			Directory: directory.ID, Name: formatConflictName(name, host, txn.Time, hash, limit+attempt/1000),
+		}
 		if LoadEntry(txn, location) == nil {
 			return location
 		}
@@ -107,7 +114,9 @@ func formatConflictName(name, host string, unixNanos int64, hash uint64, limit i
 }
 
 func describeConflict(directory *Directory, entry *Entry) ConflictInfo {
-	return ConflictInfo{Path: directory.Prefix + entry.location.Name, File: entry.GetRef(), Size: entry.Stat.Size, Conflict: *entry.Conflict}
+	return ConflictInfo{
+		Path: directory.Prefix + entry.location.Name, File: entry.GetRef(), Size: entry.Stat.Size, Conflict: *entry.Conflict,
+	}
 }
 
 // DisplaceToConflictCopy copies the content of entry, and passes its source to the copy. So the copy
@@ -128,7 +137,9 @@ func DisplaceToConflictCopy(txn *statemachine.Txn, directory *Directory, entry *
 		passed.HasUnreadPredecessor, passed.KeepsPermissions = own.HasUnreadPredecessor, own.KeepsPermissions
 		passed.ImportedSource, passed.FormerSource = own.ImportedSource, own.FormerSource
 	}
-	duplicate.Sync.Fallbacks, duplicate.Sync.OriginalKey, duplicate.Sync.OriginalBase = entry.Sync.listPendingOrigins(), entry.Sync.OriginalKey, entry.Sync.OriginalBase
+	duplicate.Sync.Fallbacks = entry.Sync.listPendingOrigins()
+	duplicate.Sync.OriginalKey = entry.Sync.OriginalKey
+	duplicate.Sync.OriginalBase = entry.Sync.OriginalBase
 	entry.Sync.Source, entry.Displaced = nil, &Displacement{Revision: entry.Stat.Revision, Copy: duplicate.GetRef()}
 	if entry.Began == nil && entry.Stat.Revision == entry.Stat.ImportRevision {
 		entry.Displaced.Import = entry.getImportStamp()

@@ -51,7 +51,8 @@ func checkChunks(txn *statemachine.Txn, extents model.Extents) error {
 // writes and extended to size. It takes ownership of writes. No older save can merge with it.
 func addRevision(txn *statemachine.Txn, entry *Entry, retained uint64, writes model.Extents, size uint64) {
 	stat := &entry.Stat
-	hasImportedBytes := entry.IsEditOfImport || stat.ImportRevision > 0 && stat.Revision == stat.ImportRevision && entry.Began == nil
+	hasImportedBytes := entry.IsEditOfImport ||
+		stat.ImportRevision > 0 && stat.Revision == stat.ImportRevision && entry.Began == nil
 	entry.IsEditOfImport = txn.ClusterVersion >= 3 && hasImportedBytes && countBytes(writes.Clip(0, retained)) < retained
 	if !entry.IsEditOfImport {
 		entry.MovedImport = nil

@@ -56,23 +56,29 @@ func replaceHiddenEntry(txn *statemachine.Txn, hidden, entry *Entry) {
 		return
 	}
 	revision, isPrivate := hidden.Stat.Revision, txn.ClusterVersion >= 3 && entry.excludesHandlesOf(hidden)
-	if !hidden.isSuspended() || isPrivate { // A suspended file is empty, so its handles already have the new file's content.
+	// A suspended file is empty, so its handles already have the new file's content.
+	if !hidden.isSuspended() || isPrivate {
 		revision++
 	}
 	if entry.Stat.CreationRevision, entry.FormerInode = hidden.Stat.CreationRevision, hidden.FormerInode; isPrivate {
 		entry.Stat.CreationRevision = revision
 	}
 	entry.Stat.Inode, entry.Change, entry.RenameCount = hidden.Stat.Inode, hidden.Change, hidden.RenameCount
-	entry.Stat.Revision, entry.Stat.AppendBase, entry.Stat.ImportRevision, entry.MergeFloor = revision, revision, revision, revision
+	entry.Stat.Revision = revision
+	entry.Stat.AppendBase = revision
+	entry.Stat.ImportRevision = revision
+	entry.MergeFloor = revision
 	if entry.Stat.CopyFloor = 0; txn.ClusterVersion >= 3 {
 		entry.Stat.SeparationCount, entry.EarlierInodes = hidden.Stat.SeparationCount, hidden.EarlierInodes
 	}
 }
 
-// excludesHandlesOf reports whether the new file e can deny access to a user who has opened hidden, or was created with O_EXCL.
+// excludesHandlesOf reports whether the new file e can deny access to a user who has opened hidden, or was created with
+// O_EXCL.
 func (e *Entry) excludesHandlesOf(hidden *Entry) bool {
 	const readWriteBits = 0o666
 	created, previous := &e.Stat.Attributes, &hidden.Stat.Attributes
-	hasSameAccess := created.UID == previous.UID && created.GID == previous.GID && previous.Mode&^created.Mode&readWriteBits == 0
+	hasSameAccess := created.UID == previous.UID && created.GID == previous.GID &&
+		previous.Mode&^created.Mode&readWriteBits == 0
 	return e.isExclusiveName() || !hasSameAccess && created.Mode&readWriteBits != readWriteBits
 }

@@ -63,7 +63,9 @@ func PutDirectory(txn *statemachine.Txn, directory *Directory) {
 
 // NewDirectoryEntry sends the record of a new directory to its home, and returns its entry, which
 // the caller stores.
-func NewDirectoryEntry(txn *statemachine.Txn, parent *Directory, name string, attributes model.Attributes, listed bool) *Entry {
+func NewDirectoryEntry(
+	txn *statemachine.Txn, parent *Directory, name string, attributes model.Attributes, listed bool,
+) *Entry {
 	return NewCoveredDirectoryEntry(txn, parent, name, attributes, listed, 0)
 }
 
@@ -97,12 +99,16 @@ func installDirectory(txn *statemachine.Txn, directory *Directory) {
 
 func createRoot(txn *statemachine.Txn, settings *RootSettings) (*wire.Empty, error) {
 	if LoadEntry(txn, model.RootRef.Location) == nil {
-		stat := model.Stat{Inode: model.RootDirectory, Kind: model.KindDirectory, Attributes: settings.Attributes, ChangeTime: txn.Time}
+		stat := model.Stat{
+			Inode: model.RootDirectory, Kind: model.KindDirectory, Attributes: settings.Attributes, ChangeTime: txn.Time,
+		}
 		if !settings.HasOwnPermissions {
 			stat.PermissionSource = model.PermissionsInherited
 		}
 		PutEntry(txn, &Entry{location: model.RootRef.Location, Stat: stat})
-		installDirectory(txn, &Directory{ID: model.RootDirectory, Location: model.RootRef.Location, KeyLimit: settings.KeyLimit})
+		installDirectory(txn, &Directory{
+			ID: model.RootDirectory, Location: model.RootRef.Location, KeyLimit: settings.KeyLimit,
+		})
 	}
 	return nil, nil
 }

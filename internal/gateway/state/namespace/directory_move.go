@@ -36,20 +36,27 @@ func (d *Directory) StartMove(update *PrefixUpdate) {
 		return
 	}
 	if d.Sync.IsMovePending { // Some files still lack the earlier move.
-		move = &DirectoryMove{Stamp: d.Sync.Move.Stamp, HasUnreportedReads: move.HasUnreportedReads || d.Sync.Move.HasUnreportedReads}
+		move = &DirectoryMove{
+			Stamp: d.Sync.Move.Stamp, HasUnreportedReads: move.HasUnreportedReads || d.Sync.Move.HasUnreportedReads,
+		}
 	} else {
 		d.Sync.FormerPrefix = d.Prefix
 	}
 	d.Sync.Move, d.Sync.IsMovePending = move, true
 }
 
-// ApplyPendingMove gives entry, which is in d, what the walk of d has yet to store in it. It reports whether entry has changed.
+// ApplyPendingMove gives entry, which is in d, what the walk of d has yet to store in it. It reports whether entry has
+// changed.
 func (d *Directory) ApplyPendingMove(entry *Entry) (isChanged bool) {
 	if !d.Sync.IsMovePending || entry.Stat.Kind == model.KindDirectory {
 		return false
 	}
-	former := FormerPath{xxhash.Sum64String(d.Sync.FormerPrefix + strings.TrimPrefix(d.GetKey(entry.location.Name, model.KindFile), d.Prefix)), d.Sync.Move.Stamp}
-	if paths := entry.Sync.FormerPaths; (entry.Began == nil || entry.getImportStamp() != nil) && !slices.Contains(paths, former) {
+	former := FormerPath{
+		xxhash.Sum64String(d.Sync.FormerPrefix + strings.TrimPrefix(d.GetKey(entry.location.Name, model.KindFile), d.Prefix)),
+		d.Sync.Move.Stamp,
+	}
+	if paths := entry.Sync.FormerPaths; (entry.Began == nil || entry.getImportStamp() != nil) &&
+		!slices.Contains(paths, former) {
 		paths = slices.DeleteFunc(slices.Clone(paths), func(other FormerPath) bool { return other.KeyHash == former.KeyHash })
 		entry.Sync.FormerPaths, isChanged = slices.Insert(paths[:min(len(paths), maxFormerPathCount-1)], 0, former), true
 	}
@@ -63,7 +70,8 @@ func (d *Directory) ApplyPendingMove(entry *Entry) (isChanged bool) {
 // has left with its directory, that departure counts as its FirstMove. It says nothing about any other key.
 func (e *Entry) ApplyFormerPath(key string) {
 	for _, former := range e.Sync.FormerPaths {
-		if former.KeyHash == xxhash.Sum64String(key) && (e.FirstMove == nil || former.Stamp.Round <= e.FirstMove.Round && !precedesOnShard(e.FirstMove, &former.Stamp)) {
+		if former.KeyHash == xxhash.Sum64String(key) &&
+			(e.FirstMove == nil || former.Stamp.Round <= e.FirstMove.Round && !precedesOnShard(e.FirstMove, &former.Stamp)) {
 			e.FirstMove = &former.Stamp
 		}
 	}
@@ -88,14 +96,16 @@ func (e *Entry) recordDeparture(txn *statemachine.Txn, directory *Directory, com
 	key := directory.GetKey(e.location.Name, e.Stat.Kind)
 	if command.UncheckedTime != 0 && (e.IsDirectory() || e.Sync.Source != nil && e.Sync.Source.Key == key) {
 		e.Sync.UncheckedRename = &UncheckedPrefix{Prefix: key, RenameTime: command.UncheckedTime}
-	} else if source := e.Sync.Source; source != nil && source.Key != key && !e.IsDirectory() { // The move has yet to check the former key.
+	} else if source := e.Sync.Source; source != nil && source.Key != key && !e.IsDirectory() {
+		// The move has yet to check the former key.
 		if renameTimes := directory.ListUncheckedTimes(source.Key, key); len(renameTimes) > 0 {
 			e.Sync.UncheckedRename = &UncheckedPrefix{Prefix: source.Key, RenameTime: renameTimes[0]}
 		}
 	}
 }
 
-// ListUncheckedTimes returns the RenameTime of each UncheckedPrefix under which key, which is in d, was formerKey, newest first.
+// ListUncheckedTimes returns the RenameTime of each UncheckedPrefix under which key, which is in d, was formerKey,
+// newest first.
 func (d *Directory) ListUncheckedTimes(formerKey, key string) (renameTimes []int64) {
 	for _, unchecked := range d.Sync.UncheckedPrefixes {
 		if formerKey == unchecked.Prefix+strings.TrimPrefix(key, d.Prefix) {
@@ -110,7 +120,8 @@ func (s *EntrySync) GetMovedObject() *model.ObjectRef { return cmp.Or(s.Source, 
 
 // ListRenameTimes returns the ExportSource.RenameTimes of entry, which is in d and has key.
 func (d *Directory) ListRenameTimes(entry *Entry, key string) (renameTimes []int64) {
-	if object := entry.Sync.GetMovedObject(); object != nil && object.Key != key && entry.Conflict == nil && !entry.IsDirectory() {
+	if object := entry.Sync.GetMovedObject(); object != nil && object.Key != key && entry.Conflict == nil &&
+		!entry.IsDirectory() {
 		if entry.Sync.Source != nil {
 			renameTimes = d.ListUncheckedTimes(object.Key, key)
 		}
@@ -123,7 +134,8 @@ func (d *Directory) ListRenameTimes(entry *Entry, key string) (renameTimes []int
 
 // inheritUncheckedRename gives e, a new link to source in directory, the check that the move of source has yet to make.
 func (e *Entry) inheritUncheckedRename(directory *Directory, source *Entry) {
-	if renameTimes := directory.ListRenameTimes(source, directory.GetKey(source.location.Name, model.KindFile)); len(renameTimes) > 0 {
+	if renameTimes := directory.ListRenameTimes(source,
+		directory.GetKey(source.location.Name, model.KindFile)); len(renameTimes) > 0 {
 		e.Sync.LinkedObject = source.Sync.GetMovedObject()
 		e.Sync.UncheckedRename = &UncheckedPrefix{Prefix: e.Sync.LinkedObject.Key, RenameTime: slices.Max(renameTimes)}
 	}

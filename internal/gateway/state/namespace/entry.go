@@ -141,7 +141,9 @@ func (e *Entry) listIndexes() entryIndexes {
 func updateIndexes(txn *statemachine.Txn, entry *Entry, next entryIndexes) {
 	updateIndex(txn, tableConflictIndex, entry.location, &entry.isIndexedConflict, next.isIndexedConflict)
 	updateIndex(txn, tableProvisionalIndex, entry.location, &entry.isIndexedProvisional, next.isIndexedProvisional)
-	updateIndex(txn, tableLink, model.Location{Directory: entry.Stat.Inode, Name: entry.location.Name}, &entry.isIndexedLink, next.isIndexedLink)
+	updateIndex(txn, tableLink, model.Location{
+		Directory: entry.Stat.Inode, Name: entry.location.Name,
+	}, &entry.isIndexedLink, next.isIndexedLink)
 }
 
 func updateIndex(txn *statemachine.Txn, table byte, location model.Location, isIndexed *bool, belongs bool) {
@@ -155,7 +157,10 @@ func updateIndex(txn *statemachine.Txn, table byte, location model.Location, isI
 }
 
 // NewEntry allocates an inode, without storing it. home is 0 unless kind is a directory.
-func NewEntry(txn *statemachine.Txn, location model.Location, kind model.Kind, home statemachine.ShardID, attributes model.Attributes) *Entry {
+func NewEntry(
+	txn *statemachine.Txn, location model.Location, kind model.Kind, home statemachine.ShardID,
+	attributes model.Attributes,
+) *Entry {
 	stat := model.Stat{Inode: allocateInode(txn, home), Kind: kind, Attributes: attributes, ChangeTime: txn.Time}
 	return &Entry{location: location, Stat: stat, Unsaved: kind.IsSpecial()}
 }
@@ -182,9 +187,11 @@ func commitEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, writ
 	PutEntry(txn, entry)
 }
 
-// unlinkEntry removes a name for a file program, and the inode with its last name. Its locks remain until they are released.
-// replacer is the inode that takes the name, or 0.
-func unlinkEntry(txn *statemachine.Txn, directory *Directory, entry *Entry, remover model.LeaseEpoch, replacer model.InodeID) {
+// unlinkEntry removes a name for a file program, and the inode with its last name. Its locks remain until they are
+// released. replacer is the inode that takes the name, or 0.
+func unlinkEntry(
+	txn *statemachine.Txn, directory *Directory, entry *Entry, remover model.LeaseEpoch, replacer model.InodeID,
+) {
 	onEntryUnlinked(txn, directory, entry, getRemovalCause(replacer))
 	tail := newRemovedTail(txn, directory, entry)
 	setExtents(txn, entry, nil)
@@ -210,7 +217,8 @@ func DropDeletedEntry(txn *statemachine.Txn, entry *Entry) {
 		return
 	}
 	DeleteEntry(txn, entry)
-	if directory := entry.location.Directory; entry.State == EntryHidden && !HasEmptyCheck(txn, directory) && txn.ClusterVersion > 1 {
+	if directory := entry.location.Directory; entry.State == EntryHidden && !HasEmptyCheck(txn, directory) &&
+		txn.ClusterVersion > 1 {
 		QueueEmptyCheck(txn, directory, ObjectSide)
 	}
 	// The older record of a renamed inode would send its handles in a cycle.

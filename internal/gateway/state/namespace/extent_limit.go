@@ -21,9 +21,11 @@ func checkExtentLimit(txn *statemachine.Txn, origin *Origin, entry *Entry, write
 	switch {
 	case txn.ClusterVersion < 3:
 	case !origin.HasAwaitedExport && (isTooLarge || len(entry.Extents)*nameCount > maxUnexportedExtents):
-		return status.Errorf(status.NeedsExport, "inode %d has %d extents under each of %d names", entry.Stat.Inode, len(entry.Extents), nameCount)
+		return status.Errorf(status.NeedsExport, "inode %d has %d extents under each of %d names", entry.Stat.Inode,
+			len(entry.Extents), nameCount)
 	case isTooLarge:
-		return status.Errorf(status.TooLarge, "%d extents and %d writes under each of %d names exceed the limit of %d extents",
+		return status.Errorf(status.TooLarge,
+			"%d extents and %d writes under each of %d names exceed the limit of %d extents",
 			len(entry.Extents), writeCount, nameCount, maxExtents)
 	}
 	return nil

@@ -36,6 +36,8 @@ func TestScatteredWritesDoNotEnlargeWhatStatDecodes(t *testing.T) {
 	entry = LoadEntry(txn, location)
 	entry.ReferToExport(txn, 1, object)
 	PutEntry(txn, entry)
-	require.Equal(t, model.Extents{{Length: size, Revision: 1, Data: []byte{}, Object: object}}, LoadEntry(txn, location).Extents)
+	require.Equal(t, model.Extents{
+		{Length: size, Revision: 1, Data: []byte{}, Object: object},
+	}, LoadEntry(txn, location).Extents)
 	require.Nil(t, txn.Get(makeLocationKey(tableExtents, location)))
 }

@@ -37,14 +37,17 @@ func newSimulation(t require.TestingT) *simulation {
 	return s
 }
 
-func mustCall[Request, Response any](s *simulation, operation statemachine.Operation[Request, Response], shard statemachine.ShardID, request *Request) *Response {
+func mustCall[Request, Response any](
+	s *simulation, operation statemachine.Operation[Request, Response], shard statemachine.ShardID, request *Request,
+) *Response {
 	response, err := operation.Call(context.Background(), s, shard, request)
 	require.NoError(s.t, err)
 	return response
 }
 
 func (s *simulation) addHost(name string) *host {
-	lease := mustCall(s, namespace.AcquireLease.Operation, statemachine.HashShard(name, shardCount), &namespace.LeaseRecord{Host: name, HasDeadlines: true})
+	lease := mustCall(s, namespace.AcquireLease.Operation, statemachine.HashShard(name, shardCount),
+		&namespace.LeaseRecord{Host: name, HasDeadlines: true})
 	s.DeliverAll()
 	return &host{simulation: s, origin: namespace.Origin{Host: name, NamesChecked: true}, epoch: lease.Epoch}
 }
@@ -59,7 +62,9 @@ func (h *host) expireLease() {
 }
 
 // runMutation takes a mutation through its steps, delivering every message at once.
-func runMutation[Request any](h *host, operation statemachine.Command[Request, namespace.Result], command Request) (*protocol.FileReply, error) {
+func runMutation[Request any](
+	h *host, operation statemachine.Command[Request, namespace.Result], command Request,
+) (*protocol.FileReply, error) {
 	origin, id, location := any(&command).(namespace.Mutation).GetHeader()
 	*origin = h.origin
 	for {
@@ -140,8 +145,10 @@ func getRef(file *protocol.FileReply) model.FileRef {
 func (h *host) newSave(base *protocol.FileReply, offset uint64, data string) protocol.SaveRequest {
 	stat := base.Snapshot.Stat
 	return protocol.SaveRequest{
-		ID: h.newID(), File: getRef(base), Base: stat.Revision, BaseSize: stat.Size, Retained: stat.Size, BaseSnapshot: &base.Snapshot,
-		Size: max(stat.Size, offset+uint64(len(data))), Writes: model.Extents{{Offset: offset, Length: uint64(len(data)), Data: []byte(data)}},
+		ID: h.newID(), File: getRef(base), Base: stat.Revision, BaseSize: stat.Size, Retained: stat.Size,
+		BaseSnapshot: &base.Snapshot,
+		Size:         max(stat.Size, offset+uint64(len(data))),
+		Writes:       model.Extents{{Offset: offset, Length: uint64(len(data)), Data: []byte(data)}},
 	}
 }
 
@@ -162,7 +169,9 @@ func (h *host) renameEntry(source, target model.Location) error {
 }
 
 func (h *host) newLock(file *protocol.FileReply, mode model.LockMode, start, end uint64) protocol.LockRequest {
-	return protocol.LockRequest{ID: h.newID(), File: getRef(file), Lock: model.Lock{Epoch: h.epoch, Mode: mode, Start: start, End: end}}
+	return protocol.LockRequest{
+		ID: h.newID(), File: getRef(file), Lock: model.Lock{Epoch: h.epoch, Mode: mode, Start: start, End: end},
+	}
 }
 
 func (h *host) setLock(file *protocol.FileReply, mode model.LockMode, start, end uint64) error {

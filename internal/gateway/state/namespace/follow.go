@@ -12,7 +12,9 @@ import (
 
 // FollowRenames repeats call, which sends a request for the file at location, until it reaches the
 // inode. Before each repetition it updates location and origin, which are parts of that request.
-func FollowRenames(ctx context.Context, origin *Origin, location *model.Location, call func(statemachine.ShardID) (*Result, error)) (*Result, error) {
+func FollowRenames(
+	ctx context.Context, origin *Origin, location *model.Location, call func(statemachine.ShardID) (*Result, error),
+) (*Result, error) {
 	for {
 		result, err := call(location.Directory.Home())
 		if err != nil || result.Step != StepRetry || result.Reply.Location.Directory == 0 {
@@ -52,12 +54,16 @@ func TraceFile(reader kv.Reader, file model.FileRef) protocol.FileTrace {
 	if isHere && header.State != EntryBusy {
 		return protocol.FileTrace{}
 	}
-	return protocol.FileTrace{Directory: forward.Location.Directory, IsUndecided: isHere, IsAbsent: !isHere, IsUnlinked: isUnlinked}
+	return protocol.FileTrace{
+		Directory: forward.Location.Directory, IsUndecided: isHere, IsAbsent: !isHere, IsUnlinked: isUnlinked,
+	}
 }
 
 // dropRemovalRecord precedes a rename, so that forwardRename finds only removals that followed it.
 func dropRemovalRecord(txn *statemachine.Txn, entry *Entry) {
 	if forward, found := getForward(txn, entry.Stat.Inode); found && forward.RemovalReason != RemovalRenamed {
-		putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalRenamed, Location: entry.location, RenameCount: entry.RenameCount})
+		putForward(txn, entry.Stat.Inode, &Forward{
+			RemovalReason: RemovalRenamed, Location: entry.location, RenameCount: entry.RenameCount,
+		})
 	}
 }

@@ -10,8 +10,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
-// Saves keep the object metadata of a file, so all revisions between two imports inherit from the same versions. A conflict copy
-// needs those of its base, which the import or the removal that it has lost to would otherwise have discarded.
+// Saves keep the object metadata of a file, so all revisions between two imports inherit from the same versions. A
+// conflict copy needs those of its base, which the import or the removal that it has lost to would otherwise have
+// discarded.
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple FormerOrigins FormerOriginsList
@@ -43,7 +44,8 @@ func (e *Entry) RecordOrigins(txn *statemachine.Txn, directory *Directory) {
 	}
 	latest := FormerOrigins{
 		Objects: selectVersionsOfKey(e.Sync.listOrigins(), directory.GetKey(e.location.Name, model.KindFile)),
-		First:   max(e.Stat.ImportRevision, e.Stat.CreationRevision), Last: e.Stat.Revision, IsSaved: e.Stat.Revision > e.Stat.ImportRevision || e.Stat.Size == 0,
+		First:   max(e.Stat.ImportRevision, e.Stat.CreationRevision), Last: e.Stat.Revision,
+		IsSaved: e.Stat.Revision > e.Stat.ImportRevision || e.Stat.Size == 0,
 	}
 	if write := e.getObjectWrite(); write != nil {
 		latest.Import = &write.Stamp
@@ -59,7 +61,9 @@ func (e *Entry) RecordRemovedOrigins(txn *statemachine.Txn, directory *Directory
 	if len(e.FormerOrigins) > 0 && e.Stat.Size <= model.MaxInlineBytes && txn.ClusterVersion >= 4 {
 		e.FormerOrigins[0].IsSaved = true
 	}
-	if saved := e.listSavedOrigins(); slices.ContainsFunc(saved, func(origins FormerOrigins) bool { return len(origins.Objects) > 0 }) {
+	if saved := e.listSavedOrigins(); slices.ContainsFunc(saved, func(origins FormerOrigins) bool {
+		return len(origins.Objects) > 0
+	}) {
 		kv.SetRecord(txn, makeFormerOriginsKey(GetGeneration(txn), e.Stat.Inode), &FormerOriginsList{saved})
 	}
 }
@@ -86,9 +90,11 @@ func selectVersionsOfKey(objects []model.ObjectRef, key string) []model.ObjectRe
 	return slices.DeleteFunc(slices.Clone(objects), func(object model.ObjectRef) bool { return object.Key != key })
 }
 
-// findBaseOrigins returns the versions of key whose metadata revision base of inode had, or nil. winner is the entry of inode, or nil.
-// A host names the inode, and may have no access to the versions of other keys.
-func findBaseOrigins(reader kv.Reader, inode model.InodeID, winner *Entry, base model.Revision, key string) []model.ObjectRef {
+// findBaseOrigins returns the versions of key whose metadata revision base of inode had, or nil. winner is the entry of
+// inode, or nil. A host names the inode, and may have no access to the versions of other keys.
+func findBaseOrigins(
+	reader kv.Reader, inode model.InodeID, winner *Entry, base model.Revision, key string,
+) []model.ObjectRef {
 	var list []FormerOrigins
 	if winner != nil {
 		list = winner.FormerOrigins
@@ -107,15 +113,18 @@ func findBaseOrigins(reader kv.Reader, inode model.InodeID, winner *Entry, base 
 	return nil
 }
 
-// inheritFromReplacedContent makes e, whose rename has lost to the last import of winner, inherit from what that import has replaced.
-// It does so only if that content preceded e, since any later object write is another winner.
+// inheritFromReplacedContent makes e, whose rename has lost to the last import of winner, inherit from what that import
+// has replaced. It does so only if that content preceded e, since any later object write is another winner.
 func (e *Entry) inheritFromReplacedContent(directory *Directory, winner *Entry) {
 	write := winner.getObjectWrite()
-	if e.Stat.Kind != model.KindFile || len(winner.FormerOrigins) == 0 || write == nil || write.Stamp.Inode != winner.Stat.Inode {
+	if e.Stat.Kind != model.KindFile || len(winner.FormerOrigins) == 0 || write == nil ||
+		write.Stamp.Inode != winner.Stat.Inode {
 		return
 	}
 	replaced := &winner.FormerOrigins[0]
-	if replaced.Last+1 == winner.Stat.ImportRevision && (replaced.Import == nil || !e.canPrecede(&ObjectWrite{Stamp: *replaced.Import})) {
-		e.Sync.Fallbacks = slices.Concat(e.Sync.Fallbacks, selectVersionsOfKey(replaced.Objects, directory.GetKey(winner.location.Name, model.KindFile)))
+	if replaced.Last+1 == winner.Stat.ImportRevision &&
+		(replaced.Import == nil || !e.canPrecede(&ObjectWrite{Stamp: *replaced.Import})) {
+		e.Sync.Fallbacks = slices.Concat(e.Sync.Fallbacks,
+			selectVersionsOfKey(replaced.Objects, directory.GetKey(winner.location.Name, model.KindFile)))
 	}
 }

@@ -88,17 +88,21 @@ func putForward(txn *statemachine.Txn, inode model.InodeID, forward *Forward) {
 // come back and left again before this shard learns of the first rename, and the later record stays.
 func forwardRename(txn *statemachine.Txn, entry *Entry, target model.Location) {
 	if target.Directory.Home() != txn.Shard || entry.IsDirectory() {
-		if later, found := getForward(txn, entry.Stat.Inode); found && (later.RemovalReason != RemovalRenamed || later.RenameCount > entry.RenameCount) {
+		if later, found := getForward(txn, entry.Stat.Inode); found &&
+			(later.RemovalReason != RemovalRenamed || later.RenameCount > entry.RenameCount) {
 			return
 		}
 	}
-	putForward(txn, entry.Stat.Inode, &Forward{RemovalReason: RemovalRenamed, Location: target, RenameCount: entry.RenameCount + 1})
+	putForward(txn, entry.Stat.Inode, &Forward{
+		RemovalReason: RemovalRenamed, Location: target, RenameCount: entry.RenameCount + 1,
+	})
 }
 
 // reclaimForwards advances the generation only once the expired one is empty, so none is left behind.
 func reclaimForwards(txn *statemachine.Txn, request *Reclamation) (*Reclamation, error) {
 	generation := GetGeneration(txn)
-	more := kv.DeletePrefix(txn, kv.MakeKey(tableForward, generation-2), reclaimBatchSize) == reclaimBatchSize || reclaimVacantWrites(txn)
+	more := kv.DeletePrefix(txn, kv.MakeKey(tableForward, generation-2), reclaimBatchSize) == reclaimBatchSize ||
+		reclaimVacantWrites(txn)
 	if !more && request.Generation == generation+1 {
 		generation, more = kv.Increment(txn, []byte{tableGeneration}), true
 	}

@@ -57,7 +57,8 @@ func (s *EntrySync) listPendingOrigins() (origins []model.ObjectRef) {
 	return append(origins, s.Fallbacks...)
 }
 
-// prependOrigins gives origins, which must not be empty, precedence over those that the next export has to inherit already.
+// prependOrigins gives origins, which must not be empty, precedence over those that the next export has to inherit
+// already.
 func (s *EntrySync) prependOrigins(origins ...model.ObjectRef) {
 	pending := s.listPendingOrigins()
 	s.Replaced, s.Fallbacks = &origins[0], nil
@@ -75,16 +76,21 @@ func (e *Entry) inheritFromOriginal(directory *Directory, name string) {
 	}
 }
 
-// inheritFromBase follows inheritFromOriginal for the conflict copy e of request, which has lost to winner. winner may be nil.
+// inheritFromBase follows inheritFromOriginal for the conflict copy e of request, which has lost to winner. winner may
+// be nil.
 func (e *Entry) inheritFromBase(reader kv.Reader, request *protocol.SaveRequest, winner *Entry, cause string) {
 	switch object := request.BaseObject; {
-	case winner != nil && winner.Stat.ImportRevision <= request.Base: // Only saves have followed the base, and they keep its metadata.
+	case winner != nil && winner.Stat.ImportRevision <= request.Base:
+		// Only saves have followed the base, and they keep its metadata.
 		e.Sync.Fallbacks = winner.Sync.listOrigins()
 	case object != nil && object.Key == e.Sync.OriginalKey:
 		e.Sync.Fallbacks = []model.ObjectRef{*object}
 	default:
-		if e.Sync.Fallbacks = findBaseOrigins(reader, request.File.Inode, winner, request.Base, e.Sync.OriginalKey); len(e.Sync.Fallbacks) == 0 {
-			e.Sync.OriginalBase = &OriginalBase{Size: request.BaseSnapshot.Stat.Size, IsReplaced: winner != nil || cause == CauseObjectWrite}
+		if e.Sync.Fallbacks = findBaseOrigins(reader, request.File.Inode, winner, request.Base,
+			e.Sync.OriginalKey); len(e.Sync.Fallbacks) == 0 {
+			e.Sync.OriginalBase = &OriginalBase{
+				Size: request.BaseSnapshot.Stat.Size, IsReplaced: winner != nil || cause == CauseObjectWrite,
+			}
 		}
 	}
 }

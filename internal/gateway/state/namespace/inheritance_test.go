@@ -19,7 +19,9 @@ func (s *simulation) importDocument(id model.VersionID, request keytable.Import)
 	shard := keytable.GetShard(document.Name, shardCount)
 	request.Directory, request.Kind, request.Version = root, model.KindFile, keytable.Version{ID: id, Size: 1}
 	sequence := mustCall(s, keytable.GetRecord.Operation, shard, &keytable.KeyQuery{Key: document.Name}).Record.Sequence
-	mustCall(s, keytable.Apply.Operation, shard, &keytable.TransitionBatch{Transitions: []keytable.Transition{{Key: document.Name, Sequence: sequence, Import: &request}}})
+	mustCall(s, keytable.Apply.Operation, shard, &keytable.TransitionBatch{
+		Transitions: []keytable.Transition{{Key: document.Name, Sequence: sequence, Import: &request}},
+	})
 	s.DeliverAll()
 }
 
@@ -28,14 +30,17 @@ func (s *simulation) getDocument() *namespace.Entry {
 }
 
 func TestPermissionsThatWereReadDuringImportsApplyUnlessOneStatedAny(t *testing.T) {
-	for missing, isApplied := range map[protocol.AttributeMask]bool{protocol.SetPermissions: true, protocol.SetUID: false} {
+	for missing, isApplied := range map[protocol.AttributeMask]bool{
+		protocol.SetPermissions: true, protocol.SetUID: false,
+	} {
 		s := newSimulation(t)
 		s.importDocument("first", keytable.Import{Mode: keytable.ImportListed})
 		read := s.getDocument().Stat
 		s.importDocument("second", keytable.Import{Missing: missing})
 		s.importDocument("third", keytable.Import{Missing: protocol.SetPermissions})
 		mustCall(s, bucketsync.SetMetadata.Operation, root.Home(), &bucketsync.MetadataBatch{Entries: []namespace.Metadata{{
-			File: model.FileRef{Location: document, Inode: read.Inode}, Revision: read.Revision, Kind: model.KindFile, Attributes: model.Attributes{Mode: 0o600},
+			File: model.FileRef{Location: document, Inode: read.Inode}, Revision: read.Revision, Kind: model.KindFile,
+			Attributes: model.Attributes{Mode: 0o600},
 		}}})
 		require.Equal(t, isApplied, !s.getDocument().NeedsMetadata)
 		require.Equal(t, isApplied, s.getDocument().Stat.Attributes.Mode == 0o600)

@@ -30,7 +30,9 @@ func listLocks(view *statemachine.View, _ *wire.Empty) (*LockList, error) {
 			path = directory.Prefix + path
 		}
 		addLock := func(lock model.Lock, waiting bool) {
-			info := LockInfo{Path: path, Inode: lockSet.File.Inode, Lock: lock, Waiting: waiting, Directory: lockSet.File.Location.Directory}
+			info := LockInfo{
+				Path: path, Inode: lockSet.File.Inode, Lock: lock, Waiting: waiting, Directory: lockSet.File.Location.Directory,
+			}
 			if lease := GetLease(view, lock.Epoch); lease != nil {
 				info.Host = lease.Host
 			}
@@ -43,12 +45,13 @@ func listLocks(view *statemachine.View, _ *wire.Empty) (*LockList, error) {
 
 func listConflicts(view *statemachine.View, after *model.Location) (*ConflictList, error) {
 	list := &ConflictList{}
-	view.Scan(append(makeLocationKey(tableConflictIndex, *after), 0), []byte{tableConflictIndex + 1}, func(key, _ []byte) bool {
-		if list.More = len(list.Conflicts) == conflictPageSize; !list.More {
-			entry := LoadEntry(view, parseLocationKey(key))
-			list.Conflicts = append(list.Conflicts, describeConflict(LoadParent(view, entry), entry))
-		}
-		return !list.More
-	})
+	view.Scan(append(makeLocationKey(tableConflictIndex, *after), 0), []byte{tableConflictIndex + 1},
+		func(key, _ []byte) bool {
+			if list.More = len(list.Conflicts) == conflictPageSize; !list.More {
+				entry := LoadEntry(view, parseLocationKey(key))
+				list.Conflicts = append(list.Conflicts, describeConflict(LoadParent(view, entry), entry))
+			}
+			return !list.More
+		})
 	return list, nil
 }

@@ -12,12 +12,18 @@ import (
 )
 
 func TestRemovalThatReachesTheHomeOfItsDirectoryLateHasNoEffect(t *testing.T) {
-	for name, removeDirectory := range map[string]func(*host, model.RequestID, model.Location) (*protocol.FileReply, error){
+	for name, removeDirectory := range map[string]func(
+		*host, model.RequestID, model.Location,
+	) (*protocol.FileReply, error){
 		"rmdir": func(h *host, id model.RequestID, location model.Location) (*protocol.FileReply, error) {
-			return runMutation(h, namespace.Remove, namespace.RemoveCommand{Request: protocol.RemoveRequest{ID: id, Location: location, IsDirectory: true}})
+			return runMutation(h, namespace.Remove, namespace.RemoveCommand{
+				Request: protocol.RemoveRequest{ID: id, Location: location, IsDirectory: true},
+			})
 		},
 		"rename": func(h *host, id model.RequestID, location model.Location) (*protocol.FileReply, error) {
-			return runMutation(h, namespace.Rename, namespace.RenameCommand{Request: protocol.RenameRequest{ID: id, Source: locate(root, "source"), Target: location}})
+			return runMutation(h, namespace.Rename, namespace.RenameCommand{
+				Request: protocol.RenameRequest{ID: id, Source: locate(root, "source"), Target: location},
+			})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -39,7 +45,9 @@ func TestRemovalThatReachesTheHomeOfItsDirectoryLateHasNoEffect(t *testing.T) {
 				require.Equal(t, protocol.OutcomeLate, reply.Outcome)
 				require.Equal(t, owner.Home(), reply.Clock.Shard)
 				require.Empty(t, h.listDirectory(h.openFile(location).Snapshot.Stat.Inode))
-				deadlines = append(deadlines, model.ShardTime{Shard: reply.Clock.Shard, Term: reply.Clock.Term, Uptime: math.MaxInt64})
+				deadlines = append(deadlines, model.ShardTime{
+					Shard: reply.Clock.Shard, Term: reply.Clock.Term, Uptime: math.MaxInt64,
+				})
 			}
 			require.Equal(t, protocol.OutcomeApplied, tryRemoval().Outcome)
 		})

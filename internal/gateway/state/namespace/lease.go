@@ -63,7 +63,10 @@ func checkLeaseRecord(reader kv.Reader, lease *LeaseRecord, epoch model.LeaseEpo
 }
 
 func acquireLease(txn *statemachine.Txn, request *LeaseRecord) (*LeaseRecord, error) {
-	lease := &LeaseRecord{Epoch: model.MakeLeaseEpoch(txn.Shard, kv.Increment(txn, []byte{tableLeaseCounter})), Host: request.Host, Duration: request.Duration}
+	lease := &LeaseRecord{
+		Epoch: model.MakeLeaseEpoch(txn.Shard, kv.Increment(txn, []byte{tableLeaseCounter})), Host: request.Host,
+		Duration: request.Duration,
+	}
 	lease.HasDeadlines, lease.IsClaimed = request.HasDeadlines, request.IsClaimed
 	leaseRegistered.Broadcast(txn, lease)
 	txn.Emit(LeaseAcquired{*lease})

@@ -76,12 +76,15 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 	source.Stat.ChangeTime = txn.Time
 	putInode(txn, source)
 
-	added := &Entry{location: request.Location, Began: source.Began, FirstMove: source.FirstMove, FirstStamp: source.getImportStamp()}
+	added := &Entry{
+		location: request.Location, Began: source.Began, FirstMove: source.FirstMove, FirstStamp: source.getImportStamp(),
+	}
 	copyInode(txn, added, source)
 	if origins := source.Sync.listOrigins(); len(origins) > 0 {
 		added.Sync.prependOrigins(origins...)
 	}
-	// An export in progress can belong to an earlier link with this name, so equal values of Change must mean equal content.
+	// An export in progress can belong to an earlier link with this name, so equal values of Change must mean equal
+	// content.
 	if added.Change = 1; txn.ClusterVersion >= 3 {
 		added.Change = source.Change
 	}
@@ -125,7 +128,9 @@ func listOtherNames(reader kv.Reader, entry *Entry) (others []*Entry) {
 		return true
 	})
 	for _, name := range names {
-		ref := model.FileRef{Location: model.Location{Directory: entry.location.Directory, Name: name}, Inode: entry.Stat.Inode}
+		ref := model.FileRef{
+			Location: model.Location{Directory: entry.location.Directory, Name: name}, Inode: entry.Stat.Inode,
+		}
 		if other := LoadReferencedEntry(reader, ref); other != nil && name != entry.location.Name {
 			others = append(others, other)
 		}
@@ -143,14 +148,25 @@ func ListLinkNames(reader kv.Reader, entry *Entry) (names []string) {
 
 // copyInode gives target everything of source that does not belong to a name. The caller stores it.
 func copyInode(txn *statemachine.Txn, target, source *Entry) {
-	if target.Stat.Revision != source.Stat.Revision || txn.ClusterVersion < 3 { // Otherwise target may refer to its own export.
+	// Otherwise target may refer to its own export.
+	if target.Stat.Revision != source.Stat.Revision || txn.ClusterVersion < 3 {
 		setExtents(txn, target, slices.Clone(source.Extents))
 	}
 	own := *target
 	*target = *source
-	target.location, target.entryIndexes, target.State, target.Extents = own.location, own.entryIndexes, own.State, own.Extents
-	target.Change, target.Sync, target.Conflict, target.NeedsMetadata, target.Provisional = own.Change, own.Sync, own.Conflict, false, nil
-	target.Began, target.Imported, target.Superseded, target.Stat.ImportIndex = own.Began, own.Imported, own.Superseded, own.Stat.ImportIndex
+	target.location = own.location
+	target.entryIndexes = own.entryIndexes
+	target.State = own.State
+	target.Extents = own.Extents
+	target.Change = own.Change
+	target.Sync = own.Sync
+	target.Conflict = own.Conflict
+	target.NeedsMetadata = false
+	target.Provisional = nil
+	target.Began = own.Began
+	target.Imported = own.Imported
+	target.Superseded = own.Superseded
+	target.Stat.ImportIndex = own.Stat.ImportIndex
 	target.Predecessors = own.Predecessors
 	if target.FirstStamp, target.FirstMove = own.FirstStamp, own.FirstMove; own.Stat.Revision == source.Stat.Revision {
 		target.Provisional = own.Provisional

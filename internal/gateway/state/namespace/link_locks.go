@@ -18,9 +18,13 @@ func retainFormerLocks(txn *statemachine.Txn, entry *Entry, former model.InodeID
 	if locks.LoadRecord(txn, former) == nil || txn.ClusterVersion < 3 {
 		return
 	}
-	entry.EarlierInodes = slices.DeleteFunc(listFormerInodes(txn, entry), func(inode model.InodeID) bool { return inode == former })
+	entry.EarlierInodes = slices.DeleteFunc(listFormerInodes(txn, entry), func(inode model.InodeID) bool {
+		return inode == former
+	})
 	lockSet := locks.Load(txn, former)
-	otherNames := slices.DeleteFunc(lockSet.Separated, func(file model.FileRef) bool { return file.Location == entry.location })
+	otherNames := slices.DeleteFunc(lockSet.Separated, func(file model.FileRef) bool {
+		return file.Location == entry.location
+	})
 	entry.FormerInode, lockSet.Separated = former, append(otherNames, entry.GetRef())
 	commitLocks(txn, lockSet)
 }
@@ -32,7 +36,8 @@ func loadFormerLocks(reader kv.Reader, entry *Entry) (lockSets []*locks.Set) {
 	}
 	for _, former := range append(slices.Clone(entry.EarlierInodes), entry.FormerInode) {
 		lockSet := locks.Load(reader, former)
-		if lockSet != nil && slices.ContainsFunc(lockSet.Separated, func(file model.FileRef) bool { return file.Inode == entry.Stat.Inode }) {
+		if lockSet != nil &&
+			slices.ContainsFunc(lockSet.Separated, func(file model.FileRef) bool { return file.Inode == entry.Stat.Inode }) {
 			lockSets = append(lockSets, lockSet)
 		}
 	}

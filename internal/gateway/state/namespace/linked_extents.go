@@ -8,7 +8,8 @@ func (e *Entry) referToOwnObject() {
 		return
 	}
 	for index := range e.Extents {
-		if extent := &e.Extents[index]; extent.Object != nil && extent.Object.Key != source.Key && extent.Revision <= e.Sync.Revision && extent.End() <= source.Size {
+		if extent := &e.Extents[index]; extent.Object != nil && extent.Object.Key != source.Key &&
+			extent.Revision <= e.Sync.Revision && extent.End() <= source.Size {
 			extent.Object, extent.SourceOffset = source, extent.Offset
 		}
 	}

@@ -14,7 +14,10 @@ func TestLockThroughAnotherNameExpiresAfterAFailedRename(t *testing.T) {
 	s := newSimulation(t)
 	holder := s.addHost("h0")
 	file := holder.createFile(scan, "x")
-	request := protocol.LinkRequest{ID: holder.newID(), File: model.FileRef{Location: scan, Inode: file.Snapshot.Stat.Inode}, Location: locate(root, "link")}
+	request := protocol.LinkRequest{
+		ID: holder.newID(), File: model.FileRef{Location: scan, Inode: file.Snapshot.Stat.Inode},
+		Location: locate(root, "link"),
+	}
 	_, err := runMutation(holder, namespace.Link, namespace.LinkCommand{Request: request})
 	require.NoError(t, err)
 	require.NoError(t, holder.setLock(holder.openFile(request.Location), model.LockExclusive, 0, 1))

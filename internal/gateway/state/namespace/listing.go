@@ -85,7 +85,9 @@ func scanDirectory(view *statemachine.View, query *DirectoryQuery) (*ScannedEntr
 // ReadDirectory returns a page of a listing, or status.Unlisted. It has each name in its range that exists
 // throughout the call, and none that is absent throughout. It waits for all busy entries at once, so that
 // a stream of renames delays it by one of them.
-func ReadDirectory(ctx context.Context, caller statemachine.Caller, query DirectoryQuery) (*protocol.ReadDirectoryReply, error) {
+func ReadDirectory(
+	ctx context.Context, caller statemachine.Caller, query DirectoryQuery,
+) (*protocol.ReadDirectoryReply, error) {
 	request, limit := &query.Request, int(query.Request.Limit)
 	page := &protocol.ReadDirectoryReply{More: true}
 	var busyIndexes []int

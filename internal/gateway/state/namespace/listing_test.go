@@ -19,7 +19,9 @@ type waitingCaller struct {
 	waitCount int
 }
 
-func (c *waitingCaller) Call(ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message) (wire.Message, error) {
+func (c *waitingCaller) Call(
+	ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message,
+) (wire.Message, error) {
 	if response, err := c.host.Call(ctx, shard, id, request); !status.Is(err, status.Pending) {
 		return response, err
 	}
@@ -37,15 +39,22 @@ func TestListingReflectsOutcomesOfRenamesInProgress(t *testing.T) {
 	}
 	entries := h.listDirectory(inbox)
 	for index, name := range []string{"a", "c", "x"} {
-		request := protocol.RenameRequest{ID: h.newID(), Source: locate(inbox, name), Target: locate(root, name), NoReplace: true}
+		request := protocol.RenameRequest{
+			ID: h.newID(), Source: locate(inbox, name), Target: locate(root, name), NoReplace: true,
+		}
 		request.ID.Slot = uint16(index)
-		_, err := namespace.Rename.Call(t.Context(), h, inbox.Home(), &namespace.RenameCommand{Origin: h.origin, Request: request})
+		_, err := namespace.Rename.Call(t.Context(), h, inbox.Home(),
+			&namespace.RenameCommand{Origin: h.origin, Request: request})
 		require.NoError(t, err)
 	}
 
 	caller := &waitingCaller{host: h}
-	page, err := namespace.ReadDirectory(t.Context(), caller, namespace.DirectoryQuery{Request: protocol.ReadDirectoryRequest{Directory: inbox, Limit: 100}})
+	page, err := namespace.ReadDirectory(t.Context(), caller, namespace.DirectoryQuery{
+		Request: protocol.ReadDirectoryRequest{Directory: inbox, Limit: 100},
+	})
 	require.NoError(t, err)
-	require.Equal(t, &protocol.ReadDirectoryReply{Entries: []protocol.DirectoryEntry{entries[1], entries[2], entries[4]}}, page)
+	require.Equal(t, &protocol.ReadDirectoryReply{
+		Entries: []protocol.DirectoryEntry{entries[1], entries[2], entries[4]},
+	}, page)
 	require.Equal(t, 1, caller.waitCount)
 }

@@ -40,7 +40,8 @@ func resolveLocks(reader kv.Reader, command *LockCommand) (*locks.Set, *Result, 
 		return lockSet, newResult(protocol.OutcomeApplied, file.entry), nil
 	}
 	// resolveFile checks the prefix only for an inode that it finds.
-	if _, err := openDirectory(reader, &command.Origin, lockSet.File.Location.Directory); status.Is(err, status.PermissionDenied) {
+	if _, err := openDirectory(reader, &command.Origin, lockSet.File.Location.Directory); status.Is(err,
+		status.PermissionDenied) {
 		return nil, nil, err
 	}
 	result := newResult(protocol.OutcomeUnlinked, nil)
@@ -66,14 +67,16 @@ func resolveRelease(reader kv.Reader, command *LockCommand) (*locks.Set, *Result
 func setLock(txn *statemachine.Txn, command *LockCommand) (*Result, error) {
 	request := &command.Request
 	lockSet, granted, err := resolveLocks(txn, command)
-	if status.Is(err, status.PermissionDenied) && (request.Lock.Mode == model.LockNone || request.Cancel) && txn.ClusterVersion >= 3 {
+	if status.Is(err, status.PermissionDenied) && (request.Lock.Mode == model.LockNone || request.Cancel) &&
+		txn.ClusterVersion >= 3 {
 		lockSet, granted, err = resolveRelease(txn, command)
 	}
 	if lockSet == nil {
 		return granted, err
 	}
 	if !request.Cancel && findFormerConflict(txn, request) != nil {
-		return nil, status.Errorf(status.WouldBlock, "another owner holds the lock on the hard link from which inode %d was separated", request.File.Inode)
+		return nil, status.Errorf(status.WouldBlock,
+			"another owner holds the lock on the hard link from which inode %d was separated", request.File.Inode)
 	}
 	isQueued, err := lockSet.ApplyRequest(txn, request)
 	if err != nil {
@@ -102,7 +105,8 @@ func weakenLock(txn *statemachine.Txn, inode model.InodeID, request model.Lock, 
 func completeHandover(txn *statemachine.Txn, request *protocol.SaveRequest) {
 	owner := request.Handover.Lock
 	owner.Epoch = request.ID.Epoch
-	if lockSet := locks.Load(txn, request.File.Inode); lockSet != nil && lockSet.CompleteHandover(owner, request.GrantedWaiterID) {
+	if lockSet := locks.Load(txn, request.File.Inode); lockSet != nil &&
+		lockSet.CompleteHandover(owner, request.GrantedWaiterID) {
 		commitLocks(txn, lockSet)
 	}
 }

@@ -23,7 +23,8 @@ func (s *simulation) makeDeadlines(uptime int64, shards ...statemachine.ShardID)
 }
 
 func (h *host) getLockActivity(shard statemachine.ShardID) *namespace.LockActivity {
-	for _, activity := range mustCall(h.simulation, namespace.ListLockActivity.Operation, shard, &wire.Empty{}).Activities {
+	for _, activity := range mustCall(h.simulation, namespace.ListLockActivity.Operation, shard,
+		&wire.Empty{}).Activities {
 		if activity.Lease.Epoch == h.epoch {
 			return &activity
 		}
@@ -36,7 +37,9 @@ func (s *simulation) expireLocks(shard statemachine.ShardID, activity *namespace
 }
 
 func TestSaveAppliesOnlyBeforeItsDeadlineInTheSameTerm(t *testing.T) {
-	for name, advance := range map[string]func(*simulation){"uptime": func(s *simulation) { s.Uptime = 10 }, "term": func(s *simulation) { s.Term++ }} {
+	for name, advance := range map[string]func(*simulation){"uptime": func(s *simulation) {
+		s.Uptime = 10
+	}, "term": func(s *simulation) { s.Term++ }} {
 		s := newSimulation(t)
 		h := s.addHost("h0")
 		request := h.newSave(h.createFile(scan, "old"), 0, "new")
@@ -64,7 +67,8 @@ func TestLateRenameLeavesSourceWithItsLocks(t *testing.T) {
 	request := protocol.RenameRequest{ID: holder.newID(), Source: scan, Target: target}
 	request.ID.Deadlines = s.makeDeadlines(10, root.Home(), 2)
 	require.Equal(t, namespace.StepInProgress, holder.beginRename(request).Step)
-	require.False(t, s.expireLocks(root.Home(), holder.getLockActivity(root.Home())), "the host may be renewing on the target shard")
+	require.False(t, s.expireLocks(root.Home(), holder.getLockActivity(root.Home())),
+		"the host may be renewing on the target shard")
 
 	s.Uptime = 10
 	s.DeliverAll()
@@ -123,7 +127,8 @@ func TestLockIsExactAndRenewableUnderAnyOrderOfRenamesAndMessages(t *testing.T) 
 			},
 			"rename": func(t *rapid.T) {
 				if live := findLive(); live != nil {
-					target := locate(rapid.SampledFrom(directories).Draw(t, "directory"), rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "name"))
+					target := locate(rapid.SampledFrom(directories).Draw(t, "directory"),
+						rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "name"))
 					locations = append(locations, target)
 					holder.beginRename(protocol.RenameRequest{ID: holder.newID(), Source: live.Location, Target: target})
 					if rapid.Bool().Draw(t, "arrives") {
@@ -133,8 +138,11 @@ func TestLockIsExactAndRenewableUnderAnyOrderOfRenamesAndMessages(t *testing.T) 
 			},
 			"lock": func(t *rapid.T) {
 				if live := findLive(); live != nil {
-					request := holder.newLock(live, rapid.SampledFrom([]model.LockMode{model.LockNone, model.LockExclusive}).Draw(t, "mode"), 0, 1)
-					mustCall(s, namespace.SetLock.Operation, request.GetShard(), &namespace.LockCommand{Origin: holder.origin, Request: request})
+					request := holder.newLock(live,
+						rapid.SampledFrom([]model.LockMode{model.LockNone, model.LockExclusive}).Draw(t, "mode"), 0, 1)
+					mustCall(s, namespace.SetLock.Operation, request.GetShard(), &namespace.LockCommand{
+						Origin: holder.origin, Request: request,
+					})
 					file, isHeld = live, request.Lock.Mode != model.LockNone
 				}
 			},

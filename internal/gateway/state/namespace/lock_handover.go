@@ -13,7 +13,8 @@ func planHandover(view *statemachine.View, command *LockCommand) (*Handover, err
 		return &Handover{}, nil
 	}
 	// The owner can hold the lock again by the time that a duplicate of its unlock arrives.
-	if stored := getResult(view, request.ID); stored != nil && stored.Sequence >= request.ID.Sequence || CheckLease(view, request.ID.Epoch, command.Origin.Host) != nil {
+	if stored := getResult(view, request.ID); stored != nil && stored.Sequence >= request.ID.Sequence ||
+		CheckLease(view, request.ID.Epoch, command.Origin.Host) != nil {
 		return &Handover{}, nil
 	}
 	return describeHandover(view, command), nil
@@ -36,13 +37,15 @@ func describeHandover(view *statemachine.View, holder *LockCommand) *Handover {
 	return &Handover{Host: lease.Host, Epoch: epoch, WaiterID: waiterID, Grant: granted.Reply}
 }
 
-// FindHandover returns the successor of holder, and a grant with the file's extents. It sets view.Scope to that of the file.
+// FindHandover returns the successor of holder, and a grant with the file's extents. It sets view.Scope to that of the
+// file.
 func FindHandover(view *statemachine.View, holder *LockCommand) *Handover {
 	handover := describeHandover(view, holder)
 	if handover.Epoch == 0 || handover.Grant.Outcome != protocol.OutcomeApplied {
 		return &Handover{}
 	}
 	grant := &handover.Grant
-	grant.Snapshot.Extents, grant.HasExtents, view.Scope = LoadEntry(view, grant.Location).Extents, true, GetEntryScope(grant.Location)
+	grant.Snapshot.Extents, grant.HasExtents, view.Scope = LoadEntry(view,
+		grant.Location).Extents, true, GetEntryScope(grant.Location)
 	return handover
 }

@@ -139,7 +139,8 @@ func (m *handoverModel) awaitGrant(index int) error {
 	if l := &m.lockers[index]; l.phase == phaseWaiting {
 		command := m.newCommand(index, model.LockExclusive, l.waiterID)
 		command.Request.WaiterID, command.Request.File.Location = l.waiterID, m.location
-		if result, err := namespace.AwaitLock.Call(context.Background(), m, m.location.Directory.Home(), &command); err == nil {
+		if result, err := namespace.AwaitLock.Call(context.Background(), m, m.location.Directory.Home(),
+			&command); err == nil {
 			l.receiveReply(&result.Reply, phaseWaiting)
 		}
 	}
@@ -150,7 +151,8 @@ func (m *handoverModel) planEarlyGrant(index int) error {
 	if m.lockers[index].unlockSequence == 0 {
 		return nil
 	}
-	handover, err := namespace.PlanHandover.Call(context.Background(), m, m.file.Location.Directory.Home(), new(m.newUnlock(index)))
+	handover, err := namespace.PlanHandover.Call(context.Background(), m, m.file.Location.Directory.Home(),
+		new(m.newUnlock(index)))
 	if err == nil {
 		m.sendEarlyGrant(makeOffer(handover))
 	}
@@ -270,8 +272,11 @@ type handoverState struct {
 }
 
 func (m *handoverModel) getState() (state handoverState, holderCount int) {
-	state = handoverState{lockers: m.lockers, location: m.location, revision: m.getHost(0).openFile(m.location).Snapshot.Stat.Revision}
-	for index, lock := range mustCall(&m.simulation, namespace.ListLocks.Operation, m.location.Directory.Home(), &wire.Empty{}).Locks {
+	state = handoverState{
+		lockers: m.lockers, location: m.location, revision: m.getHost(0).openFile(m.location).Snapshot.Stat.Revision,
+	}
+	for index, lock := range mustCall(&m.simulation, namespace.ListLocks.Operation, m.location.Directory.Home(),
+		&wire.Empty{}).Locks {
 		state.queue[index] = lock.Lock.Epoch
 	}
 	for index := range state.lockers {
@@ -289,7 +294,8 @@ func (m *handoverModel) getState() (state handoverState, holderCount int) {
 			}
 			*id = min(*id, 1)
 		}
-		if l.sequence, l.waiterID, l.earlyWaiterID, l.unlockSequence = 0, 0, 0, min(l.unlockSequence, 1); l.phase >= phaseHolding && !l.isExpired {
+		if l.sequence, l.waiterID, l.earlyWaiterID, l.unlockSequence = 0, 0, 0, min(l.unlockSequence,
+			1); l.phase >= phaseHolding && !l.isExpired {
 			holderCount++
 		}
 	}
@@ -329,10 +335,16 @@ func (m *handoverModel) exploreFrom(state handoverState, visited map[handoverSta
 
 func newHandoverModel(t *testing.T, rules handoverRules) *handoverModel {
 	s := newSimulation(t)
-	m := &handoverModel{handoverRules: rules, simulation: *s, hosts: [3]*host{s.addHost("h0"), s.addHost("h1"), s.addHost("h2")}, location: scan}
+	m := &handoverModel{
+		handoverRules: rules, simulation: *s, hosts: [3]*host{s.addHost("h0"), s.addHost("h1"), s.addHost("h2")},
+		location: scan,
+	}
 	m.file, m.target = m.hosts[0].createFile(scan, "x"), locate(m.hosts[0].createRemoteDirectory(), "moved")
 	sequence := m.hosts[0].sequence
-	m.lockers = [3]locker{{remainingLockCount: 2, sequence: sequence}, {remainingLockCount: 1, sequence: sequence}, {remainingLockCount: 1, sequence: sequence}}
+	m.lockers = [3]locker{
+		{remainingLockCount: 2, sequence: sequence}, {remainingLockCount: 1, sequence: sequence},
+		{remainingLockCount: 1, sequence: sequence},
+	}
 	return m
 }
 
@@ -350,7 +362,8 @@ func TestP5HoldsInEveryInterleavingOfEarlyGrants(t *testing.T) {
 
 func TestEarlyGrantsNeedEachRuleOfTheHosts(t *testing.T) {
 	require.ErrorIs(t, exploreHandovers(t, handoverRules{omitsGrantedWaiterID: true}), errStuckLock)
-	require.Contains(t, []error{errTwoHolders, errLostUpdate}, exploreHandovers(t, handoverRules{locksBeforeUnlockApplies: true}))
+	require.Contains(t, []error{errTwoHolders, errLostUpdate},
+		exploreHandovers(t, handoverRules{locksBeforeUnlockApplies: true}))
 }
 
 func TestSaveThatOvertakesTheUnlockStillOffersTheLock(t *testing.T) {
@@ -371,7 +384,8 @@ func BenchmarkHandover(b *testing.B) {
 				if request.Lock.Owner, h.Events = uint64(owner), nil; mode != model.LockNone {
 					request.WaiterID = h.sequence
 				}
-				mustCall(h.simulation, namespace.SetLock.Operation, root.Home(), &namespace.LockCommand{Origin: h.origin, Request: request})
+				mustCall(h.simulation, namespace.SetLock.Operation, root.Home(),
+					&namespace.LockCommand{Origin: h.origin, Request: request})
 			}
 			for owner := range waiterCount + 1 {
 				setLock(owner, model.LockExclusive)

@@ -39,10 +39,14 @@ func TestLockRequestTouchesBoundedStateUpToTheLimit(t *testing.T) {
 	h := s.addHost("h0")
 	file := h.createFile(scan, "x")
 	for count, index := range rand.New(rand.NewPCG(1, 0)).Perm(lockLimit) {
-		command := &namespace.LockCommand{Origin: h.origin, Request: h.newLock(file, model.LockExclusive, uint64(2*index), uint64(2*index+1))}
+		command := &namespace.LockCommand{
+			Origin: h.origin, Request: h.newLock(file, model.LockExclusive, uint64(2*index), uint64(2*index+1)),
+		}
 		command.Request.Lock.Owner = uint64(index)
 		state := &byteCounter{UndoTxn: &kv.UndoTxn{Txn: s.States[root.Home()]}}
-		result, err := registry.NewTxn(state, statemachine.LogPosition{Shard: root.Home(), ShardCount: shardCount}).Apply(namespace.SetLock.ID, wire.Encode(command))
+		result, err := registry.NewTxn(state, statemachine.LogPosition{
+			Shard: root.Home(), ShardCount: shardCount,
+		}).Apply(namespace.SetLock.ID, wire.Encode(command))
 		require.NoError(t, err)
 		require.NoError(t, result.(*namespace.Result).GetError())
 		require.Less(t, state.byteCount, 12<<10, "with %d locks", count)

@@ -15,14 +15,16 @@ func receiveLocks(txn *statemachine.Txn, file model.FileRef, set *locks.Record) 
 		locks.Delete(txn, older)
 	}
 	if set != nil {
-		adoptLocks(txn, locks.NewSet(txn, &locks.Record{File: file, Held: set.Held, Waiters: set.Waiters, Separated: set.Separated}))
+		adoptLocks(txn,
+			locks.NewSet(txn, &locks.Record{File: file, Held: set.Held, Waiters: set.Waiters, Separated: set.Separated}))
 	}
 }
 
 // settleSentLocks deletes or restores the set that a rename from source left behind.
 func settleSentLocks(txn *statemachine.Txn, source model.FileRef, isRenamed bool) {
 	switch lockSet := locks.Load(txn, source.Inode); {
-	case lockSet == nil || lockSet.File != source && (isRenamed || txn.ClusterVersion < 3): // The set can have another name of the file.
+	case lockSet == nil || lockSet.File != source && (isRenamed || txn.ClusterVersion < 3):
+		// The set can have another name of the file.
 	case isRenamed:
 		locks.Delete(txn, lockSet)
 	default:

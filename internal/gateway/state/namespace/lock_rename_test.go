@@ -27,7 +27,8 @@ func (h *host) createDirectoryOn(shard statemachine.ShardID) model.InodeID {
 
 // beginRename applies a rename on its source shard, and delivers no message.
 func (h *host) beginRename(request protocol.RenameRequest) *namespace.Result {
-	return mustCall(h.simulation, namespace.Rename.Operation, request.Source.Directory.Home(), &namespace.RenameCommand{Origin: h.origin, Request: request})
+	return mustCall(h.simulation, namespace.Rename.Operation, request.Source.Directory.Home(),
+		&namespace.RenameCommand{Origin: h.origin, Request: request})
 }
 
 // deliverLink delivers the messages from the shard of source to that of target.
@@ -52,10 +53,14 @@ func (h *host) moveUnconfirmed(source, target model.Location) {
 func TestReleasedLockStaysReleasedWhenFileReturnsToItsFirstShard(t *testing.T) {
 	s := newSimulation(t)
 	holder, other := s.addHost("h0"), s.addHost("h1")
-	second, third, back := locate(holder.createDirectoryOn(2), "f"), locate(holder.createDirectoryOn(3), "f"), locate(root, "back")
+	second := locate(holder.createDirectoryOn(2), "f")
+	third := locate(holder.createDirectoryOn(3), "f")
+	back := locate(root, "back")
 	require.NoError(t, holder.setLock(holder.createFile(scan, "x"), model.LockExclusive, 0, 1))
 	holder.moveUnconfirmed(scan, second)
-	mustCall(s, namespace.SetLock.Operation, 2, &namespace.LockCommand{Origin: holder.origin, Request: holder.newLock(holder.openFile(second), model.LockNone, 0, 1)})
+	mustCall(s, namespace.SetLock.Operation, 2, &namespace.LockCommand{
+		Origin: holder.origin, Request: holder.newLock(holder.openFile(second), model.LockNone, 0, 1),
+	})
 	holder.moveUnconfirmed(second, third)
 	holder.moveUnconfirmed(third, back)
 	require.NoError(t, other.setLock(other.openFile(back), model.LockExclusive, 0, 1))

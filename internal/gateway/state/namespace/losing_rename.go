@@ -76,22 +76,34 @@ func (e *Entry) yieldToWinner(txn *statemachine.Txn, directory *Directory, donor
 }
 
 // unlinkWinner returns the donor for the takeContent of the inode replacer.
-func unlinkWinner(txn *statemachine.Txn, directory *Directory, rename *PendingRename, winner *Entry, replacer model.InodeID) (donor *Entry) {
+func unlinkWinner(
+	txn *statemachine.Txn, directory *Directory, rename *PendingRename, winner *Entry, replacer model.InodeID,
+) (donor *Entry) {
 	donor = new(*winner)
 	winner.Extents, winner.Sync = nil, EntrySync{} // The unlink must release neither the chunks nor the object.
 	unlinkEntry(txn, directory, winner, rename.Command.Request.ID.Epoch, replacer)
 	return donor
 }
 
-// takeContent moves the content and attributes of donor, which is no longer stored, to e. For the handles of e that is an import.
+// takeContent moves the content and attributes of donor, which is no longer stored, to e. For the handles of e that is
+// an import.
 func (e *Entry) takeContent(txn *statemachine.Txn, donor *Entry) {
 	addRevision(txn, e, 0, slices.Clone(donor.Extents), donor.Stat.Size)
 	setExtents(txn, donor, nil)
 	stat := &e.Stat
 	stat.AppendBase, stat.ImportRevision, stat.CopyFloor = stat.Revision, stat.Revision, 0
-	stat.Attributes, stat.PermissionSource, stat.ImportIndex = donor.Stat.Attributes, donor.Stat.PermissionSource, donor.Stat.ImportIndex
-	e.NeedsMetadata, e.ExtendedAttributes, e.Conflict, e.Writer = donor.NeedsMetadata, donor.ExtendedAttributes, donor.Conflict, donor.Writer
-	e.Began, e.Imported, e.Superseded, e.FirstStamp, e.FirstMove = donor.Began, donor.Imported, donor.Superseded, donor.FirstStamp, donor.FirstMove
+	stat.Attributes = donor.Stat.Attributes
+	stat.PermissionSource = donor.Stat.PermissionSource
+	stat.ImportIndex = donor.Stat.ImportIndex
+	e.NeedsMetadata = donor.NeedsMetadata
+	e.ExtendedAttributes = donor.ExtendedAttributes
+	e.Conflict = donor.Conflict
+	e.Writer = donor.Writer
+	e.Began = donor.Began
+	e.Imported = donor.Imported
+	e.Superseded = donor.Superseded
+	e.FirstStamp = donor.FirstStamp
+	e.FirstMove = donor.FirstMove
 	e.SaveTime, e.MovedImport = donor.SaveTime, nil
 	e.adoptImportStamps(txn, donor.Stat.Inode)
 	if donor.isLastImport(donor.Superseded) {
@@ -108,14 +120,16 @@ func (e *Entry) takeContent(txn *statemachine.Txn, donor *Entry) {
 	}
 }
 
-// adoptImportStamps makes the imports into the inode former count as imports into e, so that an unlink by a stale reader keeps them.
+// adoptImportStamps makes the imports into the inode former count as imports into e, so that an unlink by a stale
+// reader keeps them.
 func (e *Entry) adoptImportStamps(txn *statemachine.Txn, former model.InodeID) {
 	for _, field := range []**Stamp{&e.Imported, &e.FirstStamp} {
 		if *field != nil && (*field).Inode == former {
 			*field = new((*field).transferTo(txn, e.Stat.Inode))
 		}
 	}
-	if e.Superseded != nil && e.Superseded.Stamp.Inode == former && e.Superseded.Revision == 0 { // That of a moved write counts in former.
+	// That of a moved write counts in former.
+	if e.Superseded != nil && e.Superseded.Stamp.Inode == former && e.Superseded.Revision == 0 {
 		adopted := *e.Superseded
 		adopted.Stamp = adopted.Stamp.transferTo(txn, e.Stat.Inode)
 		e.Superseded = &adopted

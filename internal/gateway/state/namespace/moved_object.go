@@ -18,8 +18,10 @@ import (
 //msgp:vartuple RetiredObjectQuery
 
 const (
-	tableRetiredObject      = 0x63 // former Entry.MovedObject, a prefix that the entry had with it: inode, or 0 from RetainObject
-	tableRetiredObjectIndex = 0x64 // the count of retired objects; index modulo retiredObjectCount: key in tableRetiredObject
+	// former Entry.MovedObject, a prefix that the entry had with it: inode, or 0 from RetainObject
+	tableRetiredObject = 0x63
+	// the count of retired objects; index modulo retiredObjectCount: key in tableRetiredObject
+	tableRetiredObjectIndex = 0x64
 	retiredObjectCount      = 16384
 )
 

@@ -20,7 +20,8 @@ func (e *Entry) getMovedWrite() *ObjectWrite {
 		return nil
 	}
 	source, revision := e.Sync.Source, e.Stat.ImportRevision
-	if source == nil && e.Stat.Revision == revision && len(e.Extents) == 1 { // A link has no object of its own before its export.
+	// A link has no object of its own before its export.
+	if source == nil && e.Stat.Revision == revision && len(e.Extents) == 1 {
 		source = e.Extents[0].Object
 	}
 	if e.Stat.AppendBase > revision { // An edit in place has followed, and its export replaces Source.

@@ -30,7 +30,8 @@ func (d *Directory) checkNewName(name string, kind model.Kind) error {
 // CheckKeyLength returns status.NameTooLong if the key of name exceeds d.KeyLimit.
 func (d *Directory) CheckKeyLength(name string, kind model.Kind) error {
 	if length := len(d.GetKey(name, kind)); length > d.KeyLimit {
-		return status.Errorf(status.NameTooLong, "the key of %q would have %d bytes; the limit is %d", name, length, d.KeyLimit)
+		return status.Errorf(status.NameTooLong, "the key of %q would have %d bytes; the limit is %d", name,
+			length, d.KeyLimit)
 	}
 	return nil
 }

@@ -42,7 +42,9 @@ func TestPageEqualsLookupsUntilACommandRecordsAChange(t *testing.T) {
 			g, pages, checkCount := newCommandGenerator(t, 4*seed), map[model.InodeID]*protocol.Page{}, 0
 			for range 1000 {
 				directory := pickElement(g, g.directories)
-				if page := g.readPage(protocol.PageRequest{Shard: directory.Home(), Directory: directory, Limit: protocol.MaxLeasedEntryCount}); page != nil {
+				if page := g.readPage(protocol.PageRequest{
+					Shard: directory.Home(), Directory: directory, Limit: protocol.MaxLeasedEntryCount,
+				}); page != nil {
 					pages[directory] = page
 				}
 				g.ChangedScopes = nil
@@ -56,7 +58,9 @@ func TestPageEqualsLookupsUntilACommandRecordsAChange(t *testing.T) {
 						if expected == nil {
 							continue
 						}
-						result, err := namespace.Lookup.Call(t.Context(), g, directory.Home(), &namespace.FileQuery{File: model.FileRef{Location: locate(directory, name)}})
+						result, err := namespace.Lookup.Call(t.Context(), g, directory.Home(), &namespace.FileQuery{
+							File: model.FileRef{Location: locate(directory, name)},
+						})
 						if checkCount++; expected.Inode == 0 {
 							require.Equal(t, status.NotFound, status.GetCode(err))
 						} else {
@@ -78,7 +82,9 @@ func TestPageIsFoundByTheCurrentLocationOfItsDirectory(t *testing.T) {
 		h.createFile(locate(directory, name), "inline")
 	}
 	request := protocol.PageRequest{Shard: directory.Home(), Location: locate(root, "old"), Start: "b", Limit: 1}
-	expected := []protocol.PageEntry{{Name: "b", Snapshot: model.Snapshot{Stat: h.openFile(locate(directory, "b")).Snapshot.Stat}}}
+	expected := []protocol.PageEntry{
+		{Name: "b", Snapshot: model.Snapshot{Stat: h.openFile(locate(directory, "b")).Snapshot.Stat}},
+	}
 	expectedPage := &protocol.Page{
 		Lease: protocol.ReadLease{Directory: directory}, Entries: expected, More: true, Next: "c", IsExhaustive: true,
 		TouchTime: h.openFile(request.Location).Snapshot.Stat.Attributes.ModifyTime,

@@ -8,9 +8,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 )
 
-// A released version can be the only content of a document in the bucket: its inode was replaced, or has missed the export.
-// That version is a predecessor of the inode that has the newer content. A message follows renames and replacements to that
-// inode, whose entry keeps the predecessor until it is exported or leaves. See journal/bugs/missing-replacement.md.
+// A released version can be the only content of a document in the bucket: its inode was replaced, or has missed the
+// export. That version is a predecessor of the inode that has the newer content. A message follows renames and
+// replacements to that inode, whose entry keeps the predecessor until it is exported or leaves. See
+// journal/bugs/missing-replacement.md.
 
 const (
 	// maxPredecessorCount bounds Entry.Predecessors.
@@ -24,7 +25,9 @@ var predecessorSent = statemachine.NewMessage[PredecessorTransfer](466, "namespa
 // AwaitSuccessor completes release, which releases a version of file that has size bytes.
 func AwaitSuccessor(txn *statemachine.Txn, release *keytable.Notice, file model.FileRef, size uint64) {
 	if release.AwaitsSuccessor = size > 0 && txn.ClusterVersion >= 3; release.AwaitsSuccessor {
-		sendPredecessor(txn, &PredecessorTransfer{File: file, Predecessor: Predecessor{Key: release.Key, Version: release.Released}})
+		sendPredecessor(txn, &PredecessorTransfer{
+			File: file, Predecessor: Predecessor{Key: release.Key, Version: release.Released},
+		})
 	}
 }
 
@@ -82,5 +85,7 @@ func (e *Entry) forwardPredecessors(txn *statemachine.Txn) {
 
 // HasPredecessor reports whether predecessors has version of key.
 func HasPredecessor(predecessors []Predecessor, key string, version model.VersionID) bool {
-	return slices.ContainsFunc(predecessors, func(predecessor Predecessor) bool { return predecessor.Key == key && predecessor.Version == version })
+	return slices.ContainsFunc(predecessors, func(predecessor Predecessor) bool {
+		return predecessor.Key == key && predecessor.Version == version
+	})
 }

@@ -113,7 +113,9 @@ func suspendEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 }
 
 // resumeEntry makes file visible again if it is suspended, as a file that epoch has created.
-func resumeEntry(txn *statemachine.Txn, file model.FileRef, epoch model.LeaseEpoch) (resumed resolution, isResumed bool) {
+func resumeEntry(
+	txn *statemachine.Txn, file model.FileRef, epoch model.LeaseEpoch,
+) (resumed resolution, isResumed bool) {
 	entry := LoadEntry(txn, file.Location)
 	if !entry.isSuspended() || entry.Stat.Inode != file.Inode {
 		return resumed, false

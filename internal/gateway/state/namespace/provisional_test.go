@@ -17,7 +17,9 @@ func TestExpiryDiscardsOnlyOpenTruncationOfLockHolder(t *testing.T) {
 	}{{true, true, "content"}, {true, false, ""}, {false, true, ""}} {
 		h := newSimulation(t).addHost("h1")
 		truncated, lock := h.createFile(scan, "content"), h.createFile(locate(h.createRemoteDirectory(), "lock"), "x")
-		h.saveFile(protocol.SaveRequest{ID: h.newID(), File: getRef(truncated), Base: 1, BaseSize: 7, Provisional: true, MayStayOpen: test.mayStayOpen})
+		h.saveFile(protocol.SaveRequest{
+			ID: h.newID(), File: getRef(truncated), Base: 1, BaseSize: 7, Provisional: true, MayStayOpen: test.mayStayOpen,
+		})
 		if test.holdsLock {
 			require.NoError(t, h.setLock(lock, model.LockExclusive, 0, model.LockEnd))
 		}

@@ -66,10 +66,16 @@ func getFile(view *statemachine.View, query *FileQuery) (*Result, error) {
 		return redirect, err
 	}
 	if tail := file.forward.Tail; query.RemovedTail && tail != nil && tail.isWithinPrefix(query.Origin.Prefix) {
-		return &Result{Reply: protocol.FileReply{Outcome: protocol.OutcomeUnlinked, Location: query.File.Location, Snapshot: tail.Snapshot, HasExtents: true}}, nil
+		return &Result{
+			Reply: protocol.FileReply{
+				Outcome: protocol.OutcomeUnlinked, Location: query.File.Location, Snapshot: tail.Snapshot, HasExtents: true,
+			},
+		}, nil
 	}
 	if file.entry == nil && file.forward.RemovalReason == RemovalUnlinked {
-		return nil, &status.Error{Code: status.NotFound, Message: "the file was unlinked", Detail: uint64(file.forward.Remover)}
+		return nil, &status.Error{
+			Code: status.NotFound, Message: "the file was unlinked", Detail: uint64(file.forward.Remover),
+		}
 	}
 	if file.entry == nil {
 		return nil, errNotFound

@@ -19,14 +19,17 @@ import (
 
 const (
 	// tableVacantWrite also has the rows of object_copies.go.
-	tableVacantWrite = 0x57 // era, directory, name: ObjectWrite. era, 0, prefix: RemovedDirectory. Alone: the last era of those.
+	// era, directory, name: ObjectWrite. era, 0, prefix: RemovedDirectory. Alone: the last era of those.
+	tableVacantWrite = 0x57
 	// generationsPerEra makes a vacant name remember its object write for more than a day.
 	generationsPerEra = 1024
 )
 
 // settleRenameRace applies the rule to the rename of a file onto target, which may be nil. It reports
 // whether it has decided the rename; otherwise the file takes the name.
-func settleRenameRace(txn *statemachine.Txn, directory *Directory, rename *PendingRename, target *Entry) (isDecided bool) {
+func settleRenameRace(
+	txn *statemachine.Txn, directory *Directory, rename *PendingRename, target *Entry,
+) (isDecided bool) {
 	if txn.ClusterVersion < 4 {
 		return replayRenameRace(txn, directory, rename, target)
 	}
@@ -94,7 +97,10 @@ func (e *Entry) getObjectWrite() *ObjectWrite {
 	if e.Imported == nil {
 		return e.Superseded
 	}
-	write := &ObjectWrite{Stamp: *e.Imported, Kind: e.Stat.Kind, Attributes: e.Stat.Attributes, NeedsMetadata: e.NeedsMetadata, IsExport: e.Writer == keytable.WriterGateway}
+	write := &ObjectWrite{
+		Stamp: *e.Imported, Kind: e.Stat.Kind, Attributes: e.Stat.Attributes, NeedsMetadata: e.NeedsMetadata,
+		IsExport: e.Writer == keytable.WriterGateway,
+	}
 	write.Vacated, write.ImportRevision = e.Superseded, e.Stat.ImportRevision
 	if source := e.Sync.Source; source != nil && source.Size > 0 && e.Sync.Revision <= e.Stat.ImportRevision {
 		write.Object = source
@@ -127,7 +133,8 @@ func (e *Entry) stampImport(txn *statemachine.Txn) {
 	requestRounds(txn)
 }
 
-// AddCopiedRevision is AddImportedRevision for an object with the bytes that e already has. They keep the time at which they were written.
+// AddCopiedRevision is AddImportedRevision for an object with the bytes that e already has. They keep the time at which
+// they were written.
 func (e *Entry) AddCopiedRevision(txn *statemachine.Txn, object *model.ObjectRef) {
 	began, firstMove, imported := e.Began, e.FirstMove, e.getImportStamp()
 	writer := min(e.Writer, keytable.WriterUnknown)
@@ -135,7 +142,8 @@ func (e *Entry) AddCopiedRevision(txn *statemachine.Txn, object *model.ObjectRef
 	saveTime := e.SaveTime
 	e.AddImportedRevision(txn, object)
 	e.IsEditOfImport, e.SaveTime = isEditOfImport, saveTime
-	if txn.ClusterVersion >= 3 && source != nil && source.ETag != "" && source.ETag == object.ETag && source.Size == object.Size {
+	if txn.ClusterVersion >= 3 && source != nil && source.ETag != "" && source.ETag == object.ETag &&
+		source.Size == object.Size {
 		e.Stat.AppendBase, e.Stat.CopyFloor = previous.AppendBase, cmp.Or(previous.CopyFloor, previous.ImportRevision+1)
 		// No byte has changed, so the same locks still advance the same handles.
 		e.Stat.Guards, e.Stat.RewriteGuards = previous.Guards, previous.RewriteGuards
@@ -178,8 +186,8 @@ func stampCreation(txn *statemachine.Txn, directory *Directory, entry *Entry, ep
 	}
 }
 
-// settleCreationRace keeps the last object write of the name of the new entry, if its creator has read only an earlier one.
-// A save would be too late: a symlink has none, and an import can replace the entry first.
+// settleCreationRace keeps the last object write of the name of the new entry, if its creator has read only an earlier
+// one. A save would be too late: a symlink has none, and an import can replace the entry first.
 func settleCreationRace(txn *statemachine.Txn, directory *Directory, entry *Entry, read protocol.LastRead) {
 	entry.Sync.PathImportIndex = read.PathImportIndex
 	if txn.ClusterVersion < 4 {
@@ -201,7 +209,9 @@ func stampEdit(txn *statemachine.Txn, entry *Entry, openTime *model.ShardTime) {
 	case openTime == nil:
 		entry.Began = makeStamp(txn)
 	default:
-		if entry.Began = (&Stamp{Shard: openTime.Shard, Term: openTime.Term, Uptime: openTime.Uptime, Round: 1}); entry.Imported != nil {
+		if entry.Began = (&Stamp{
+			Shard: openTime.Shard, Term: openTime.Term, Uptime: openTime.Uptime, Round: 1,
+		}); entry.Imported != nil {
 			entry.Began.Round = max(1, entry.Imported.Round)
 		}
 	}
@@ -218,7 +228,8 @@ func (w *ObjectWrite) preserve(txn *statemachine.Txn, directory *Directory, name
 		return true
 	}
 	content := &model.Snapshot{
-		Stat: model.Stat{Kind: w.Kind, Attributes: w.Attributes, Size: w.Object.Size}, Extents: model.Extents{{Length: w.Object.Size, Object: w.Object}},
+		Stat:    model.Stat{Kind: w.Kind, Attributes: w.Attributes, Size: w.Object.Size},
+		Extents: model.Extents{{Length: w.Object.Size, Object: w.Object}},
 	}
 	duplicate := createConflictCopy(txn, directory, name, content, BucketAuthor, CauseUnseenObject)
 	recordObjectCopy(txn, directory, w.Object, duplicate)
@@ -242,14 +253,17 @@ func (d *Directory) getVacantWriteOwner() model.InodeID { return cmp.Or(d.Sync.V
 func recordRemovedDirectory(txn *statemachine.Txn, directory *Directory) {
 	if directory.Sync.VacantWriteEra > 0 {
 		era := getEra(txn)
-		kv.SetRecord(txn, makeVacantWriteKey(era, 0, directory.Prefix), &RemovedDirectory{directory.getVacantWriteOwner(), directory.Sync.VacantWriteEra})
+		kv.SetRecord(txn, makeVacantWriteKey(era, 0, directory.Prefix), &RemovedDirectory{
+			directory.getVacantWriteOwner(), directory.Sync.VacantWriteEra,
+		})
 		kv.SetUint64(txn, []byte{tableVacantWrite}, era)
 	}
 }
 
 // inheritVacantWrites runs before a new directory is stored.
 func inheritVacantWrites(reader kv.Reader, directory *Directory) {
-	if value := findVacantRecord(reader, kv.GetUint64(reader, []byte{tableVacantWrite}), 0, directory.Prefix); value != nil {
+	if value := findVacantRecord(reader, kv.GetUint64(reader, []byte{tableVacantWrite}), 0,
+		directory.Prefix); value != nil {
 		removed := kv.DecodeRecord[RemovedDirectory](value)
 		directory.Sync.VacantWriteOwner, directory.Sync.VacantWriteEra = removed.VacantWriteOwner, removed.VacantWriteEra
 	}
@@ -282,9 +296,11 @@ func putVacantWrite(txn *statemachine.Txn, directory *Directory, name string, wr
 
 // getVacantWrite returns the last object write of a name without an entry, or nil.
 func getVacantWrite(reader kv.Reader, directory *Directory, location model.Location) *ObjectWrite {
-	if value := findVacantRecord(reader, directory.Sync.VacantWriteEra, directory.getVacantWriteOwner(), location.Name); value != nil {
+	if value := findVacantRecord(reader, directory.Sync.VacantWriteEra, directory.getVacantWriteOwner(),
+		location.Name); value != nil {
 		write := kv.DecodeRecord[ObjectWrite](value)
-		if directory.Sync.VacantWriteOwner != 0 && write.Directory != directory.ID { // The removed directory no longer protects it.
+		// The removed directory no longer protects it.
+		if directory.Sync.VacantWriteOwner != 0 && write.Directory != directory.ID {
 			for element := write; element != nil; element = element.Vacated {
 				element.Attributes.Mode &= 0o700
 				element.NeedsMetadata = false

@@ -76,7 +76,8 @@ type Rounds struct {
 	Target           uint64
 	Announced        uint64
 	UnconfirmedCount int
-	// IndexOffset is added to each Stamp.Index on any shard. A recovery raises it, because a surviving log can be shorter than the lost one.
+	// IndexOffset is added to each Stamp.Index on any shard. A recovery raises it, because a surviving log can be shorter
+	// than the lost one.
 	IndexOffset uint64
 }
 

@@ -25,13 +25,15 @@ func stampReplayedDeparture(txn *statemachine.Txn, rename *PendingRename) {
 	}
 	rename.Departure = makeStamp(txn)
 	entry := &rename.Entry
-	if entry.Began != nil && time.Duration(txn.Time-entry.Stat.ChangeTime) >= temporaryFileAge && GetGeneration(txn) >= entry.Began.Generation+2 {
+	if entry.Began != nil && time.Duration(txn.Time-entry.Stat.ChangeTime) >= temporaryFileAge &&
+		GetGeneration(txn) >= entry.Began.Generation+2 {
 		entry.Creator = 0
 	}
 }
 
 func judgeReplayedRename(txn *statemachine.Txn, rename *PendingRename, target *Entry) renameVerdict {
-	if rename.Entry.Began == nil || !target.IsVisible() || target.Imported == nil || target.Stat.Revision != target.Stat.ImportRevision {
+	if rename.Entry.Began == nil || !target.IsVisible() || target.Imported == nil ||
+		target.Stat.Revision != target.Stat.ImportRevision {
 		return renameReplaces
 	}
 	if rename.Departure == nil { // the source shard has started its rounds already
@@ -57,5 +59,6 @@ func judgeReplayedRename(txn *statemachine.Txn, rename *PendingRename, target *E
 // precedesWithoutRounds reports whether imported and created are both stamps of the first release, and the clock of
 // any gateway puts imported first. Cluster version 2 assumed that order.
 func precedesWithoutRounds(txn *statemachine.Txn, imported, created *Stamp) bool {
-	return imported.Round == 0 && created.Round == 0 && (txn.ClusterVersion < 3 || time.Duration(created.Time-imported.Time) > maxClockSkew)
+	return imported.Round == 0 && created.Round == 0 &&
+		(txn.ClusterVersion < 3 || time.Duration(created.Time-imported.Time) > maxClockSkew)
 }

@@ -29,9 +29,13 @@ var (
 	firstSeed = flag.Uint64("first-seed", 0, "seed of the first random command sequence")
 	seedCount = flag.Uint64("seeds", 100, "number of random command sequences")
 
-	boundaryNumbers = []uint64{0, 0, 0, 0, 1, 1, 2, 2, 3, 4, 5, 100, 1 << 16, 1 << 50, 1 << 55, math.MaxInt64, math.MaxUint64}
+	boundaryNumbers = []uint64{
+		0, 0, 0, 0, 1, 1, 2, 2, 3, 4, 5, 100, 1 << 16, 1 << 50, 1 << 55, math.MaxInt64, math.MaxUint64,
+	}
 	commonNames     = []string{"a", "b", "c", keymap.EncodeAlias("a")}
-	boundaryStrings = append([]string{"", "", "/", "a/", "a/b", "a/b/", "a//", "b/", "..", "%", "\xff", "h0"}, commonNames...)
+	boundaryStrings = append([]string{
+		"", "", "/", "a/", "a/b", "a/b/", "a//", "b/", "..", "%", "\xff", "h0",
+	}, commonNames...)
 )
 
 // commandGenerator makes valid commands, valid ones with a corrupt field, and arbitrary ones.
@@ -64,7 +68,8 @@ func newCommandGenerator(t *testing.T, seed uint64) *commandGenerator {
 	g.States = states
 	for id := range statemachine.OperationID(1024) {
 		// A delivery is trusted to come from an outbox. The replica rolls back a forged message that panics.
-		if _, err := g.registry.GetHandler(id); err == nil && id != statemachine.Deliver.ID && id != statemachine.DeliverBatch.ID {
+		if _, err := g.registry.GetHandler(id); err == nil && id != statemachine.Deliver.ID &&
+			id != statemachine.DeliverBatch.ID {
 			g.operations = append(g.operations, id)
 		}
 	}
@@ -130,7 +135,9 @@ func (g *commandGenerator) fillValue(value reflect.Value) {
 }
 
 // callShard returns nil after an error.
-func (g *commandGenerator) callShard(shard statemachine.ShardID, id statemachine.OperationID, request wire.Message) wire.Message {
+func (g *commandGenerator) callShard(
+	shard statemachine.ShardID, id statemachine.OperationID, request wire.Message,
+) wire.Message {
 	if shard < 1 || shard > shardCount {
 		return nil
 	}
@@ -141,7 +148,8 @@ func (g *commandGenerator) callShard(shard statemachine.ShardID, id statemachine
 	if err != nil {
 		return nil
 	}
-	if result, isResult := response.(*namespace.Result); isResult && result.Reply.Snapshot.Stat.Kind == model.KindDirectory {
+	if result, isResult := response.(*namespace.Result); isResult &&
+		result.Reply.Snapshot.Stat.Kind == model.KindDirectory {
 		g.directories = append(g.directories, result.Reply.Snapshot.Stat.Inode, root)
 	}
 	g.recordValues(reflect.ValueOf(response))
@@ -179,7 +187,9 @@ func (g *commandGenerator) sendHostCommand() {
 	origin.PreparedDirectory = file.Snapshot.Stat.Inode
 	switch g.random.IntN(7) {
 	case 0, 1:
-		request := protocol.CreateRequest{ID: h.newID(), Location: location, Kind: pickElement(g, []model.Kind{model.KindFile, model.KindDirectory})}
+		request := protocol.CreateRequest{
+			ID: h.newID(), Location: location, Kind: pickElement(g, []model.Kind{model.KindFile, model.KindDirectory}),
+		}
 		g.sendCommand(home, namespace.Create.ID, &namespace.CreateCommand{Origin: origin, Request: request})
 	case 2:
 		request := h.newSave(file, g.random.Uint64N(3), "x")
@@ -190,11 +200,15 @@ func (g *commandGenerator) sendHostCommand() {
 		request.Locked = g.random.IntN(2) == 0
 		g.sendCommand(fileHome, namespace.Save.ID, &namespace.SaveCommand{Origin: origin, Request: request})
 	case 3:
-		request := protocol.RemoveRequest{ID: h.newID(), Location: location, IsDirectory: file.Snapshot.Stat.Kind == model.KindDirectory}
+		request := protocol.RemoveRequest{
+			ID: h.newID(), Location: location, IsDirectory: file.Snapshot.Stat.Kind == model.KindDirectory,
+		}
 		g.sendCommand(home, namespace.Remove.ID, &namespace.RemoveCommand{Origin: origin, Request: request})
 	case 4, 5:
 		target, _, _ := g.pickName()
-		g.sendCommand(home, namespace.Rename.ID, &namespace.RenameCommand{Origin: origin, Request: protocol.RenameRequest{ID: h.newID(), Source: location, Target: target}})
+		g.sendCommand(home, namespace.Rename.ID, &namespace.RenameCommand{
+			Origin: origin, Request: protocol.RenameRequest{ID: h.newID(), Source: location, Target: target},
+		})
 	default:
 		request := h.newLock(file, model.LockMode(g.random.IntN(3)), g.random.Uint64N(2), 2+g.random.Uint64N(2))
 		request.WaiterID = g.random.Uint64N(2) * h.sequence
@@ -214,19 +228,33 @@ func (g *commandGenerator) sendSyncCommand() {
 	transition := keytable.Transition{Key: key, Sequence: record.Sequence, Generation: stored.Generation}
 	switch choice := g.random.IntN(8); {
 	case choice == 0:
-		g.sendCommand(home, bucketsync.AddSubdirectories.ID, &bucketsync.SubdirectoryBatch{Subdirectories: []bucketsync.Subdirectory{{Parent: location.Directory, Prefix: key + "/"}}})
+		g.sendCommand(home, bucketsync.AddSubdirectories.ID, &bucketsync.SubdirectoryBatch{
+			Subdirectories: []bucketsync.Subdirectory{{Parent: location.Directory, Prefix: key + "/"}},
+		})
 	case choice == 1:
-		listing := bucketsync.Listing{Directory: location.Directory, Objects: []bucketsync.ListedObject{{Component: "b", Version: version}}, IsLast: g.random.IntN(2) == 0}
-		g.sendCommand(home, bucketsync.ApplyListings.ID, &bucketsync.ListingBatch{Listings: []bucketsync.Listing{listing}, Generation: stored.Generation})
+		listing := bucketsync.Listing{
+			Directory: location.Directory, Objects: []bucketsync.ListedObject{{Component: "b", Version: version}},
+			IsLast: g.random.IntN(2) == 0,
+		}
+		g.sendCommand(home, bucketsync.ApplyListings.ID, &bucketsync.ListingBatch{
+			Listings: []bucketsync.Listing{listing}, Generation: stored.Generation,
+		})
 	case choice == 2:
 		g.sendCommand(home, bucketsync.AdvanceWalks.ID, &bucketsync.WalkPosition{})
-		g.sendCommand(home, namespace.CheckEmptyDirectories.ID, &namespace.DirectoryList{Directories: []model.InodeID{location.Directory}})
+		g.sendCommand(home, namespace.CheckEmptyDirectories.ID, &namespace.DirectoryList{
+			Directories: []model.InodeID{location.Directory},
+		})
 	case record.Intent != nil:
 		transition.Outcome = &keytable.Outcome{Applied: choice > 3, Version: version, Nonce: record.Intent.Nonce}
 	case record.Mark != nil && choice > 4:
-		transition.Intent = &keytable.Intent{ID: string(version.ID), MarkCount: record.Mark.Count, File: getRef(file), Change: g.random.Uint64N(4), Revision: file.Snapshot.Stat.Revision}
+		transition.Intent = &keytable.Intent{
+			ID: string(version.ID), MarkCount: record.Mark.Count, File: getRef(file), Change: g.random.Uint64N(4),
+			Revision: file.Snapshot.Stat.Revision,
+		}
 	default:
-		transition.Import = &keytable.Import{Directory: location.Directory, Mode: keytable.ImportMode(g.random.IntN(6)), Version: version, Kind: model.KindFile}
+		transition.Import = &keytable.Import{
+			Directory: location.Directory, Mode: keytable.ImportMode(g.random.IntN(6)), Version: version, Kind: model.KindFile,
+		}
 	}
 	g.sendCommand(shard, keytable.Apply.ID, &keytable.TransitionBatch{Transitions: []keytable.Transition{transition}})
 }
@@ -243,7 +271,9 @@ func (g *commandGenerator) runStep() {
 	case choice == 40:
 		h := pickElement(g, g.hosts)
 		h.expireLease()
-		h.epoch = mustCall(g.simulation, namespace.AcquireLease.Operation, shard, &namespace.LeaseRecord{Host: h.origin.Host, HasDeadlines: true}).Epoch
+		h.epoch = mustCall(g.simulation, namespace.AcquireLease.Operation, shard, &namespace.LeaseRecord{
+			Host: h.origin.Host, HasDeadlines: true,
+		}).Epoch
 	case choice < 70:
 		g.sendHostCommand()
 	case choice < 85 || !g.isCorrupting:

@@ -12,7 +12,8 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:replace model.User with:uint32
 //msgp:replace keytable.Writer with:uint8
-//msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward RemovedTail LeaseRecord
+//msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward RemovedTail
+//msgp:vartuple LeaseRecord
 //msgp:vartuple Predecessor PredecessorTransfer
 //msgp:replace statemachine.ShardID with:uint32
 
@@ -67,19 +68,23 @@ type Entry struct {
 	TruncationRevision model.Revision
 	// TouchTime is that of the last Touch or utimes call that set the times of a directory.
 	TouchTime int64
-	// Superseded is the last object write of the name, once Imported is nil. Until then it is the ObjectWrite.Vacated of the import.
+	// Superseded is the last object write of the name, once Imported is nil. Until then it is the ObjectWrite.Vacated of
+	// the import.
 	Superseded *ObjectWrite
 	// HasSeparateExtents means that the stored record lacks its long list of extents, which LoadEntry adds.
 	HasSeparateExtents bool
-	// FirstStamp, if set, is that of the import that the content is or was edited from. Unlike Imported, it moves with the inode.
+	// FirstStamp, if set, is that of the import that the content is or was edited from. Unlike Imported, it moves with the
+	// inode.
 	FirstStamp *Stamp
 	// FormerInode is the last locked inode from which SeparateName has taken this name, or 0. See link_locks.go.
 	FormerInode model.InodeID
-	// MovedObject identifies the version in another directory that the content last referred to. Open handles can still need it.
+	// MovedObject identifies the version in another directory that the content last referred to. Open handles can still
+	// need it.
 	MovedObject uint64
 	// FirstMove is the first rename or link of content that an object client wrote. See first_move.go.
 	FirstMove *Stamp
-	// Writer is that of the import that the content is or was edited from. If it can be a gateway, the true Began is unknown.
+	// Writer is that of the import that the content is or was edited from. If it can be a gateway, the true Began is
+	// unknown.
 	Writer keytable.Writer
 	// Predecessors are the versions that await the export of this inode. See predecessors.go.
 	Predecessors []Predecessor
@@ -89,7 +94,8 @@ type Entry struct {
 	FormerOrigins []FormerOrigins
 	// EarlierInodes lists the locked inodes that had the name before FormerInode.
 	EarlierInodes []model.InodeID
-	// IsEditOfImport means that each revision since the last import that changed bytes has kept some bytes of the previous one.
+	// IsEditOfImport means that each revision since the last import that changed bytes has kept some bytes of the previous
+	// one.
 	IsEditOfImport bool
 	// SaveTime is that of the last change of the content by a file program. It is nil for an object write.
 	SaveTime *model.ShardTime

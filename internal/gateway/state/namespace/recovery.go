@@ -33,7 +33,8 @@ var (
 	ResetKeyRecords = statemachine.NewCommand[Clearing, Clearing](728, "namespace.reset_key_records")
 	// StoreAnnotations keeps annotations where Clear does not delete them.
 	StoreAnnotations = statemachine.NewCommand[AnnotationList, wire.Empty](711, "namespace.store_annotations")
-	// ApplyAnnotation annotates the entry at a location, unless it is absent. Extended attributes and a conflict that it has stay.
+	// ApplyAnnotation annotates the entry at a location, unless it is absent. Extended attributes and a conflict that it
+	// has stay.
 	ApplyAnnotation = statemachine.NewCommand[Annotation, wire.Empty](712, "namespace.apply_annotation")
 	// StoreReportRows keeps parts of the report where Clear does not delete them.
 	StoreReportRows = statemachine.NewCommand[ReportRows, wire.Empty](713, "namespace.store_report_rows")
@@ -52,7 +53,8 @@ func RegisterRecovery(registry *statemachine.Registry) {
 // FormatConflictKey returns a key in d for a conflict copy of source, whose name was name. Each attempt has another.
 func (d *Directory) FormatConflictKey(name string, source *ExportSource, attempt int) string {
 	stat := &source.Snapshot.Stat
-	return d.Prefix + formatConflictName(name, source.Sync.Host, stat.ChangeTime, hashConflictName(stat.Inode, attempt), d.getNameLimit(keymap.MaxPortableNameBytes)+attempt/1000)
+	return d.Prefix + formatConflictName(name, source.Sync.Host, stat.ChangeTime, hashConflictName(stat.Inode, attempt),
+		d.getNameLimit(keymap.MaxPortableNameBytes)+attempt/1000)
 }
 
 // MakeAnnotation returns the annotation that e has at path.
@@ -109,7 +111,8 @@ func resetKeyRecords(txn *statemachine.Txn, request *Clearing) (*Clearing, error
 func storeAnnotations(txn *statemachine.Txn, list *AnnotationList) (*wire.Empty, error) {
 	for _, annotation := range list.Annotations {
 		if key := append(kv.MakeKey(tableAnnotation), annotation.Path...); annotation.hasContent() {
-			if stored := kv.GetRecord[Annotation](txn, key); stored != nil && txn.ClusterVersion >= 3 { // An interrupted run has not applied it.
+			// An interrupted run has not applied it.
+			if stored := kv.GetRecord[Annotation](txn, key); stored != nil && txn.ClusterVersion >= 3 {
 				merged := &Entry{ExtendedAttributes: annotation.ExtendedAttributes, Conflict: annotation.Conflict}
 				merged.mergeAnnotation(txn, stored)
 				annotation.ExtendedAttributes, annotation.Conflict = merged.ExtendedAttributes, merged.Conflict
@@ -156,8 +159,11 @@ func applyAnnotation(txn *statemachine.Txn, annotation *Annotation) (*wire.Empty
 func (e *Entry) mergeAnnotation(txn *statemachine.Txn, annotation *Annotation) {
 	e.Conflict = cmp.Or(e.Conflict, annotation.Conflict)
 	for _, attribute := range annotation.ExtendedAttributes {
-		if !slices.ContainsFunc(e.ExtendedAttributes, func(other model.ExtendedAttribute) bool { return other.Name == attribute.Name }) {
-			_ = changeExtendedAttribute(txn, e, &protocol.AttributeChange{Attribute: attribute}) // The newer attributes can have filled the limit.
+		if !slices.ContainsFunc(e.ExtendedAttributes, func(other model.ExtendedAttribute) bool {
+			return other.Name == attribute.Name
+		}) {
+			// The newer attributes can have filled the limit.
+			_ = changeExtendedAttribute(txn, e, &protocol.AttributeChange{Attribute: attribute})
 		}
 	}
 }
@@ -175,10 +181,11 @@ func storeReportRows(txn *statemachine.Txn, list *ReportRows) (*wire.Empty, erro
 
 // ListReportRows returns up to limit rows whose names sort after the name after.
 func ListReportRows(reader kv.Reader, after string, limit int) (rows []ReportRow) {
-	reader.Scan(append(kv.MakeKey(tableReportRow), after+"\x00"...), []byte{tableReportRow + 1}, func(key, value []byte) bool {
-		rows = append(rows, ReportRow{string(key[1:]), slices.Clone(value)})
-		return len(rows) < limit
-	})
+	reader.Scan(append(kv.MakeKey(tableReportRow), after+"\x00"...), []byte{tableReportRow + 1},
+		func(key, value []byte) bool {
+			rows = append(rows, ReportRow{string(key[1:]), slices.Clone(value)})
+			return len(rows) < limit
+		})
 	return rows
 }
 

@@ -70,7 +70,8 @@ func ScanFiles(reader kv.Reader, start []byte, selected []model.InodeID) *Remain
 		}
 		_, hasDirectory := slices.BinarySearch(selected, directory.ID)
 		_, hasInode := slices.BinarySearch(selected, entry.Stat.Inode)
-		if hasDirectory || hasInode || !entry.Sync.HasExported(directory.GetKey(entry.location.Name, model.KindFile), entry.Change) {
+		if hasDirectory || hasInode ||
+			!entry.Sync.HasExported(directory.GetKey(entry.location.Name, model.KindFile), entry.Change) {
 			remainder.addEntry(entry)
 		}
 	})
@@ -98,7 +99,8 @@ func (r *Remainder) addEntry(entry *Entry) {
 // check has run, its request can still be in transit.
 func AwaitsMarker(reader kv.Reader, id model.InodeID) bool {
 	directory, err := LoadDirectory(reader, id)
-	if err != nil || id == model.RootDirectory || id == model.RootParent || LoadMarker(reader, id) != nil || hasVisibleEntry(reader, id) {
+	if err != nil || id == model.RootDirectory || id == model.RootParent || LoadMarker(reader, id) != nil ||
+		hasVisibleEntry(reader, id) {
 		return false
 	}
 	if check := reader.Get(kv.MakeKey(tableEmptyCheck, uint64(id))); check != nil {

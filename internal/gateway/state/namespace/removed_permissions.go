@@ -32,14 +32,16 @@ func (e *Entry) getLastPermissions() *LastPermissions {
 
 // recordLastPermissions runs when e leaves its name.
 func (e *Entry) recordLastPermissions(txn *statemachine.Txn) {
-	if e.Stat.Kind == model.KindFile && e.location.Name != "" && (!e.NeedsMetadata || e.Sync.KeepsPermissions) && txn.ClusterVersion >= 3 {
+	if e.Stat.Kind == model.KindFile && e.location.Name != "" && (!e.NeedsMetadata || e.Sync.KeepsPermissions) &&
+		txn.ClusterVersion >= 3 {
 		last := e.getLastPermissions()
 		last.KeyHash = e.hashWritableKey(txn)
 		kv.SetRecord(txn, makeLastPermissionsKey(GetGeneration(txn), e.Stat.Inode), last)
 	}
 }
 
-// findLastPermissions returns the present permissions of file, those that it had at its removal, or nil. winner is its entry, or nil.
+// findLastPermissions returns the present permissions of file, those that it had at its removal, or nil. winner is its
+// entry, or nil.
 func findLastPermissions(txn *statemachine.Txn, file model.FileRef, winner *Entry) *LastPermissions {
 	if winner != nil {
 		return winner.getLastPermissions()
@@ -58,8 +60,11 @@ func findLastPermissions(txn *statemachine.Txn, file model.FileRef, winner *Entr
 	return nil
 }
 
-// restrictSavedCopy changes attributes, which request gives its conflict copy, so that they grant no group or other user more than the file last did.
-func restrictSavedCopy(txn *statemachine.Txn, attributes *model.Attributes, request *protocol.SaveRequest, winner *Entry) {
+// restrictSavedCopy changes attributes, which request gives its conflict copy, so that they grant no group or other
+// user more than the file last did.
+func restrictSavedCopy(
+	txn *statemachine.Txn, attributes *model.Attributes, request *protocol.SaveRequest, winner *Entry,
+) {
 	if txn.ClusterVersion < 3 {
 		return
 	}
@@ -72,5 +77,7 @@ func restrictSavedCopy(txn *statemachine.Txn, attributes *model.Attributes, requ
 			sharedMode &= sharedMode&0o7<<3 | 0o7 // The copy's group has only the rights of other users.
 		}
 	}
-	attributes.Mode = restrictCopyMode(txn, attributes.Mode, &Entry{Stat: model.Stat{Attributes: model.Attributes{Mode: sharedMode}}})
+	attributes.Mode = restrictCopyMode(txn, attributes.Mode, &Entry{
+		Stat: model.Stat{Attributes: model.Attributes{Mode: sharedMode}},
+	})
 }

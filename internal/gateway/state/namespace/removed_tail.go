@@ -16,10 +16,14 @@ const maxTailExtentCount = 256
 // newRemovedTail returns nil unless the last revision of entry extends an earlier save.
 func newRemovedTail(txn *statemachine.Txn, directory *Directory, entry *Entry) *RemovedTail {
 	stat, extents := entry.getVisibleStat(), entry.Extents
-	if txn.ClusterVersion < 3 || stat.Kind != model.KindFile || max(stat.AppendBase, 1) >= stat.Revision || len(extents) == 0 {
+	if txn.ClusterVersion < 3 || stat.Kind != model.KindFile || max(stat.AppendBase, 1) >= stat.Revision ||
+		len(extents) == 0 {
 		return nil
 	}
-	return &RemovedTail{directory.GetKey(entry.location.Name, model.KindFile), model.Snapshot{Stat: stat, Extents: extents[max(0, len(extents)-maxTailExtentCount):]}}
+	return &RemovedTail{
+		directory.GetKey(entry.location.Name, model.KindFile),
+		model.Snapshot{Stat: stat, Extents: extents[max(0, len(extents)-maxTailExtentCount):]},
+	}
 }
 
 // isWithinPrefix reports whether a host that is confined to prefix may read all of t.

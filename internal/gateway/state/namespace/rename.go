@@ -35,16 +35,22 @@ func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error)
 	case isSameInode && request.NoReplace:
 		return nil, errExists
 	case isSameInode:
-		return &Result{Reply: newResult(protocol.OutcomeApplied, entry).Reply, Prefix: directory.Prefix, SourcePrefix: directory.Prefix}, nil
+		return &Result{
+			Reply: newResult(protocol.OutcomeApplied, entry).Reply, Prefix: directory.Prefix, SourcePrefix: directory.Prefix,
+		}, nil
 	case entry.Stat.ExtraLinkCount > 0 && request.Source.Directory != request.Target.Directory:
 		return nil, errCrossDirectory
-	case entry.IsDirectory() && request.Source.Directory != request.Target.Directory && entry.excludesWriter(&command.Origin):
+	case entry.IsDirectory() && request.Source.Directory != request.Target.Directory &&
+		entry.excludesWriter(&command.Origin):
 		return nil, command.Origin.NewSquashError()
 	}
 	if result := requirePreparation(&command.Origin, entry); result != nil {
 		return result, nil
 	}
-	rename := &PendingRename{Command: *command, Entry: *entry, Locks: locks.CopyForRename(txn, entry.Stat.Inode, request.Target.Directory), Ancestor: request.Target.Directory}
+	rename := &PendingRename{
+		Command: *command, Entry: *entry, Locks: locks.CopyForRename(txn, entry.Stat.Inode, request.Target.Directory),
+		Ancestor: request.Target.Directory,
+	}
 	rename.Entry.Predecessors = nil // They follow once the source entry is deleted.
 	stampReplayedDeparture(txn, rename)
 	rename.Entry.recordDeparture(txn, directory, command)
@@ -164,7 +170,9 @@ func relinkDirectory(txn *statemachine.Txn, rename *PendingRename) {
 func decideRename(txn *statemachine.Txn, rename *PendingRename, result *Result) {
 	request := &rename.Command.Request
 	result.Prefix = rename.TargetPrefix
-	renameDecided.Send(txn, request.Source.Directory.Home(), &RenameDecision{ID: request.ID, Source: request.Source, Result: *result})
+	renameDecided.Send(txn, request.Source.Directory.Home(), &RenameDecision{
+		ID: request.ID, Source: request.Source, Result: *result,
+	})
 	if rename.changesAncestry() {
 		renameDequeued.Send(txn, model.RootDirectory.Home(), &wire.Empty{})
 	}

@@ -42,7 +42,8 @@ func checkAncestor(txn *statemachine.Txn, rename *PendingRename) {
 	case err != nil:
 		decideRename(txn, rename, newFailure(err))
 	case ancestor.ID == rename.Entry.Stat.Inode:
-		decideRename(txn, rename, newFailure(status.Errorf(status.InvalidArgument, "a directory cannot move into its own subtree")))
+		decideRename(txn, rename,
+			newFailure(status.Errorf(status.InvalidArgument, "a directory cannot move into its own subtree")))
 	case ancestor.ID == model.RootDirectory || ancestor.ID == rename.Command.Request.Source.Directory:
 		renameArrived.Send(txn, rename.Command.Request.Target.Directory.Home(), rename)
 	default:

@@ -31,7 +31,8 @@ func TestRenameErrors(t *testing.T) {
 		{outer, empty, status.OK},
 		{outer, empty, status.NotFound},
 	} {
-		require.Equal(t, test.expected, status.GetCode(h.renameEntry(test.source, test.target)), "%v to %v", test.source, test.target)
+		require.Equal(t, test.expected, status.GetCode(h.renameEntry(test.source, test.target)), "%v to %v",
+			test.source, test.target)
 	}
 }
 
@@ -74,7 +75,9 @@ func TestConcurrentRenamesKeepOneTree(t *testing.T) {
 				continue
 			}
 			index := rapid.IntRange(0, len(names)-1).Draw(t, "inode")
-			request := protocol.RenameRequest{ID: h.newID(), Source: drawLocation(names[index]), Target: drawLocation(names[index]), NoReplace: true}
+			request := protocol.RenameRequest{
+				ID: h.newID(), Source: drawLocation(names[index]), Target: drawLocation(names[index]), NoReplace: true,
+			}
 			command := &namespace.RenameCommand{Origin: h.origin, Request: request}
 			command.Origin.PreparedDirectory = handles[index].Inode
 			_, err := namespace.Rename.Call(ctx, h, request.Source.Directory.Home(), command)

@@ -24,7 +24,9 @@ const (
 
 // replayRenameRace applies the rule to the rename of a file onto target, which may be nil. It reports
 // whether it has decided the rename; otherwise the file takes the name.
-func replayRenameRace(txn *statemachine.Txn, directory *Directory, rename *PendingRename, target *Entry) (isDecided bool) {
+func replayRenameRace(
+	txn *statemachine.Txn, directory *Directory, rename *PendingRename, target *Entry,
+) (isDecided bool) {
 	source, request := &rename.Entry, &rename.Command.Request
 	write := getLastObjectWrite(txn, directory, request.Target, target)
 	source.ApplyFormerPath(directory.GetKey(request.Target.Name, model.KindFile))
@@ -34,7 +36,8 @@ func replayRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 		requestOrder(txn, rename, unordered)
 		return true
 	}
-	if verdict != renameReplaces && write.preserveVacated(txn, directory, name, request.LastRead, source) && target.IsVisible() {
+	if verdict != renameReplaces && write.preserveVacated(txn, directory, name, request.LastRead, source) &&
+		target.IsVisible() {
 		PutEntry(txn, target)
 	}
 	source.Sync.PathImportIndex = request.LastRead.PathImportIndex
@@ -62,12 +65,15 @@ func replayRenameRace(txn *statemachine.Txn, directory *Directory, rename *Pendi
 
 // judgeRename returns the verdict on rename. write and target, which may be nil, are those of its target name.
 // unordered is set for renameIsUnordered.
-func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, write *ObjectWrite) (_ renameVerdict, unordered *WritePair) {
+func judgeRename(
+	txn *statemachine.Txn, rename *PendingRename, target *Entry, write *ObjectWrite,
+) (_ renameVerdict, unordered *WritePair) {
 	source, request := &rename.Entry, &rename.Command.Request
 	isOwnImport := write != nil && source.Began != nil && write.Stamp.Inode != 0 && txn.ClusterVersion >= 3 &&
 		source.getImportStamp() != nil && *source.getImportStamp() == write.Stamp
 	switch {
-	case write == nil, source.Began == nil && write.Object != nil && source.Sync.RefersTo(write.Object.Key, write.Object.Version),
+	case write == nil, source.Began == nil && write.Object != nil &&
+		source.Sync.RefersTo(write.Object.Key, write.Object.Version),
 		isOwnImport && source.Stat.Revision == source.Stat.ImportRevision:
 		return renameReplaces, nil
 	case !HasRounds(txn):
@@ -78,9 +84,12 @@ func judgeRename(txn *statemachine.Txn, rename *PendingRename, target *Entry, wr
 	if source.Began != nil {
 		isObjectOlder = isObjectOlder || precedesWithoutRounds(txn, &write.Stamp, source.Began) ||
 			request.EarlierImport.Inode == source.Stat.Inode && request.EarlierImport.ImportIndex == write.Stamp.Index
-	} else { // Only an object that the rename itself removes, and that its host has not seen earlier, can have landed during it.
-		isObjectOlder = isObjectOlder || txn.ClusterVersion < 3 || source.FirstMove != nil || !target.IsVisible() || target.Imported == nil || write.Object == nil ||
-			request.EarlierImport.IndexBeforeCall == write.Stamp.Index || request.LastRead.Exists && !write.followsRead(request.LastRead)
+	} else {
+		// Only an object that the rename itself removes, and that its host has not seen earlier, can have landed during it.
+		isObjectOlder = isObjectOlder || txn.ClusterVersion < 3 || source.FirstMove != nil || !target.IsVisible() ||
+			target.Imported == nil || write.Object == nil ||
+			request.EarlierImport.IndexBeforeCall == write.Stamp.Index ||
+			request.LastRead.Exists && !write.followsRead(request.LastRead)
 	}
 	if !isObjectOlder {
 		var isKnown bool
@@ -121,7 +130,8 @@ func (e *Entry) makeWritePair(write *ObjectWrite) WritePair {
 
 // preserveUnreadObject runs before a save applies to entry.
 func preserveUnreadObject(txn *statemachine.Txn, directory *Directory, entry *Entry, request *protocol.SaveRequest) {
-	isAppend := request.BaseSize > 0 && request.Retained == request.BaseSize && (len(request.Writes) == 0 || request.Writes[0].Offset >= request.BaseSize)
+	isAppend := request.BaseSize > 0 && request.Retained == request.BaseSize &&
+		(len(request.Writes) == 0 || request.Writes[0].Offset >= request.BaseSize)
 	if !isAppend {
 		preserveImportAfterRead(txn, directory, entry, request.LastRead)
 	}
@@ -131,7 +141,8 @@ func preserveUnreadObject(txn *statemachine.Txn, directory *Directory, entry *En
 func preserveImportAfterRead(txn *statemachine.Txn, directory *Directory, entry *Entry, read protocol.LastRead) {
 	write := entry.getObjectWrite()
 	isCopyInPlace := write != nil && write.Stamp.Inode == entry.Stat.Inode && entry.Stat.CopyFloor != 0
-	if !read.Exists || isCopyInPlace && read.Inode == entry.Stat.Inode && read.Revision > 0 && !entry.Stat.HasImportedBytesAfter(read.Revision) {
+	if !read.Exists || isCopyInPlace && read.Inode == entry.Stat.Inode && read.Revision > 0 &&
+		!entry.Stat.HasImportedBytesAfter(read.Revision) {
 		return
 	}
 	preserveMovedWrite(txn, directory, entry.location, entry, read)
@@ -152,7 +163,9 @@ func replayCreationRace(txn *statemachine.Txn, directory *Directory, entry *Entr
 	}
 }
 
-func replayLinkRace(txn *statemachine.Txn, directory *Directory, added *Entry, write *ObjectWrite, read protocol.LastRead) {
+func replayLinkRace(
+	txn *statemachine.Txn, directory *Directory, added *Entry, write *ObjectWrite, read protocol.LastRead,
+) {
 	rename := &PendingRename{Entry: *added, Command: RenameCommand{Request: protocol.RenameRequest{LastRead: read}}}
 	verdict, _ := judgeRename(txn, rename, nil, write)
 	if verdict != renameReplaces {
@@ -172,7 +185,9 @@ func replaySaveRace(txn *statemachine.Txn, directory *Directory, entry *Entry, r
 }
 
 // replayUnlinkRace returns the Forward.Remover of entry.
-func replayUnlinkRace(txn *statemachine.Txn, directory *Directory, entry *Entry, command *RemoveCommand) model.LeaseEpoch {
+func replayUnlinkRace(
+	txn *statemachine.Txn, directory *Directory, entry *Entry, command *RemoveCommand,
+) model.LeaseEpoch {
 	request := &command.Request
 	if !preserveHiddenWrites(txn, directory, entry, request.IncompleteRead) {
 		preserveUnreadAppends(txn, directory, entry, command)
@@ -184,9 +199,11 @@ func replayUnlinkRace(txn *statemachine.Txn, directory *Directory, entry *Entry,
 	return request.ID.Epoch
 }
 
-// preserveHiddenWrites precedes the removal of entry. It keeps a non-empty revision that is newer than read, which may be nil, and reports whether it did.
+// preserveHiddenWrites precedes the removal of entry. It keeps a non-empty revision that is newer than read, which may
+// be nil, and reports whether it did.
 func preserveHiddenWrites(txn *statemachine.Txn, directory *Directory, entry *Entry, read *protocol.ReadPosition) bool {
-	if read == nil || read.Inode != entry.Stat.Inode || read.Revision >= entry.Stat.Revision || entry.Stat.Size == 0 || entry.Stat.ExtraLinkCount > 0 {
+	if read == nil || read.Inode != entry.Stat.Inode || read.Revision >= entry.Stat.Revision || entry.Stat.Size == 0 ||
+		entry.Stat.ExtraLinkCount > 0 {
 		return false
 	}
 	content := &model.Snapshot{Stat: entry.Stat, Extents: entry.Extents.Clip(0, entry.Stat.Size)}
@@ -195,11 +212,13 @@ func preserveHiddenWrites(txn *statemachine.Txn, directory *Directory, entry *En
 }
 
 // preserveUnlinkedImport precedes the unlink of entry by a process with read. Only an object write whose
-// bytes entry still has, at least in part, is kept: not an earlier one of the name, nor the copy in place of a file write.
+// bytes entry still has, at least in part, is kept: not an earlier one of the name, nor the copy in place of a file
+// write.
 func preserveUnlinkedImport(txn *statemachine.Txn, directory *Directory, entry *Entry, read protocol.LastRead) {
 	stat, write := &entry.Stat, entry.getObjectWrite()
 	switch {
-	case stat.ExtraLinkCount > 0, entry.getImportStamp() == nil, !entry.IsEditOfImport && (stat.AppendBase > stat.ImportRevision || entry.isCopyOfFileWrite()):
+	case stat.ExtraLinkCount > 0, entry.getImportStamp() == nil, !entry.IsEditOfImport &&
+		(stat.AppendBase > stat.ImportRevision || entry.isCopyOfFileWrite()):
 	case write != nil && write.Stamp.Inode == stat.Inode:
 		preserveImportAfterRead(txn, directory, entry, read)
 	default:
@@ -210,11 +229,13 @@ func preserveUnlinkedImport(txn *statemachine.Txn, directory *Directory, entry *
 // preserveUnreadAppends keeps the lines that reach a rotated log between its compression and its removal.
 func preserveUnreadAppends(txn *statemachine.Txn, directory *Directory, entry *Entry, command *RemoveCommand) {
 	read, stat := command.Request.Rotated, entry.Stat
-	if earlier := command.Request.EarlierRotated; earlier != nil && earlier.Revision >= stat.AppendBase && earlier.Revision < entry.FormerNameRevision &&
+	if earlier := command.Request.EarlierRotated; earlier != nil && earlier.Revision >= stat.AppendBase &&
+		earlier.Revision < entry.FormerNameRevision &&
 		(read == nil || earlier.Size < read.Size) {
 		read = earlier
 	}
-	if read == nil || read.Inode != stat.Inode || read.Revision < stat.AppendBase || read.Size >= stat.Size || stat.ExtraLinkCount > 0 {
+	if read == nil || read.Inode != stat.Inode || read.Revision < stat.AppendBase || read.Size >= stat.Size ||
+		stat.ExtraLinkCount > 0 {
 		return
 	}
 	unread := &model.Snapshot{Stat: stat, Extents: entry.Extents.Clip(read.Size, stat.Size)}
@@ -233,13 +254,18 @@ func (e *Entry) getReplayedMovedWrite() *ObjectWrite {
 	return e.getMovedWrite()
 }
 
-// preserveIfUnread makes the moved write w, which may be nil, a conflict copy if read precedes it, and reports whether it did.
-func (w *ObjectWrite) preserveIfUnread(txn *statemachine.Txn, directory *Directory, name string, read protocol.LastRead) bool {
+// preserveIfUnread makes the moved write w, which may be nil, a conflict copy if read precedes it, and reports whether
+// it did.
+func (w *ObjectWrite) preserveIfUnread(
+	txn *statemachine.Txn, directory *Directory, name string, read protocol.LastRead,
+) bool {
 	return w != nil && read.Inode == w.Stamp.Inode && read.Revision < w.Revision && w.preserve(txn, directory, name)
 }
 
 // preserveMovedWrite runs before a process with read replaces what is at location. replaced may be nil.
-func preserveMovedWrite(txn *statemachine.Txn, directory *Directory, location model.Location, replaced *Entry, read protocol.LastRead) {
+func preserveMovedWrite(
+	txn *statemachine.Txn, directory *Directory, location model.Location, replaced *Entry, read protocol.LastRead,
+) {
 	switch name := location.Name; {
 	case read.Inode == 0:
 	case replaced.IsVisible():
@@ -255,9 +281,12 @@ func preserveMovedWrite(txn *statemachine.Txn, directory *Directory, location mo
 	}
 }
 
-// preserveVacated makes a conflict copy of each write in w.Vacated that the replacement of name can drop unseen, and reports whether it made any.
-// w may be nil. read is that of the replacing process, and source is the file that it renames or links, or nil.
-func (w *ObjectWrite) preserveVacated(txn *statemachine.Txn, directory *Directory, name string, read protocol.LastRead, source *Entry) (hasCopy bool) {
+// preserveVacated makes a conflict copy of each write in w.Vacated that the replacement of name can drop unseen, and
+// reports whether it made any. w may be nil. read is that of the replacing process, and source is the file that it
+// renames or links, or nil.
+func (w *ObjectWrite) preserveVacated(
+	txn *statemachine.Txn, directory *Directory, name string, read protocol.LastRead, source *Entry,
+) (hasCopy bool) {
 	for ; w != nil && w.Vacated != nil; w = w.Vacated {
 		isUnseen := w.Vacated.followsRead(read)
 		if source != nil {
@@ -268,12 +297,14 @@ func (w *ObjectWrite) preserveVacated(txn *statemachine.Txn, directory *Director
 	return hasCopy
 }
 
-// needsMoveOrder reports whether write must be kept unless it preceded e.FirstMove. read is that of the renaming process.
+// needsMoveOrder reports whether write must be kept unless it preceded e.FirstMove. read is that of the renaming
+// process.
 func (e *Entry) needsMoveOrder(write *ObjectWrite, read protocol.LastRead) bool {
 	return e.FirstMove != nil && e.canDropUnseen(write, read)
 }
 
-// lacksOrder reports whether write must be kept because e can be a temporary file whose creation a recovery has forgotten.
+// lacksOrder reports whether write must be kept because e can be a temporary file whose creation a recovery has
+// forgotten.
 func (e *Entry) lacksOrder(write *ObjectWrite, read protocol.LastRead) bool {
 	return e.Writer != keytable.WriterObjectClient && e.canDropUnseen(write, read)
 }
@@ -317,9 +348,11 @@ func replayLosingRename(txn *statemachine.Txn, directory *Directory, rename *Pen
 			winner = replaceWinnerInode(txn, directory, rename, winner)
 		}
 	}
-	rename.Command.Request.Target = chooseConflictLocation(txn, directory, name, source.Stat.Inode, rename.Command.Origin.Host)
+	rename.Command.Request.Target = chooseConflictLocation(txn, directory, name, source.Stat.Inode,
+		rename.Command.Origin.Host)
 	installConflictingRename(txn, directory, rename, name)
-	if rename.Locks != nil && txn.ClusterVersion >= 3 { // The inode cannot take the name, so its locks cover that from the copy.
+	// The inode cannot take the name, so its locks cover that from the copy.
+	if rename.Locks != nil && txn.ClusterVersion >= 3 {
 		retainFormerLocks(txn, winner, source.Stat.Inode)
 		PutEntry(txn, winner)
 	}

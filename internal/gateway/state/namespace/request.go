@@ -50,7 +50,9 @@ func (c *LockCommand) GetHeader() (*Origin, model.RequestID, *model.Location) {
 // are remembered too, so that a delayed duplicate cannot succeed after the host was told of a failure.
 // A failure changes nothing else.
 // Results outlive their lease, so status.Fenced means that the mutation never applied.
-func applyOnce[M Mutation](apply func(*statemachine.Txn, M) (*Result, error)) func(*statemachine.Txn, M) (*Result, error) {
+func applyOnce[M Mutation](
+	apply func(*statemachine.Txn, M) (*Result, error),
+) func(*statemachine.Txn, M) (*Result, error) {
 	return func(txn *statemachine.Txn, command M) (*Result, error) {
 		origin, id, _ := command.GetHeader()
 		leaseErr := checkRequestLease(txn, &id, origin.Host)

@@ -8,7 +8,8 @@ import (
 // ExcludeOlderHandles follows the import that has given e the content of another file, before e gets attributes. If
 // those can deny access to a user who has the former file open, no older handle reaches the new content.
 func (e *Entry) ExcludeOlderHandles(txn *statemachine.Txn, attributes model.Attributes) {
-	if imported := (&Entry{Stat: model.Stat{Attributes: attributes}}); txn.ClusterVersion >= 3 && imported.excludesHandlesOf(e) {
+	if imported := (&Entry{Stat: model.Stat{Attributes: attributes}}); txn.ClusterVersion >= 3 &&
+		imported.excludesHandlesOf(e) {
 		e.Stat.CreationRevision = e.Stat.Revision
 	}
 }

@@ -41,7 +41,8 @@ func salvageFile(txn *statemachine.Txn, request *DeletedVersions) (*wire.Empty, 
 	}
 	// Before its first export, the Source of a conflict copy holds none of its revisions.
 	source := entry.Sync.Source
-	hasIntactSource := txn.ClusterVersion >= 3 && source != nil && !slices.Contains(request.Objects, *source) && (entry.Conflict == nil || entry.Sync.Revision != 0)
+	hasIntactSource := txn.ClusterVersion >= 3 && source != nil && !slices.Contains(request.Objects, *source) &&
+		(entry.Conflict == nil || entry.Sync.Revision != 0)
 	if hasIntactSource {
 		if entry.ReferToExport(txn, entry.Sync.Revision, source); !slices.ContainsFunc(entry.Extents, request.HasExtent) {
 			PutEntry(txn, entry)
@@ -49,7 +50,9 @@ func salvageFile(txn *statemachine.Txn, request *DeletedVersions) (*wire.Empty, 
 		}
 	}
 	remaining := slices.DeleteFunc(slices.Clone(entry.Extents), request.HasExtent)
-	content := &model.Snapshot{Stat: model.Stat{Kind: model.KindFile, Attributes: entry.Stat.Attributes}, Extents: remaining}
+	content := &model.Snapshot{
+		Stat: model.Stat{Kind: model.KindFile, Attributes: entry.Stat.Attributes}, Extents: remaining,
+	}
 	if len(remaining) > 0 {
 		content.Stat.Size = remaining[len(remaining)-1].End()
 	}

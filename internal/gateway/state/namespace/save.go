@@ -67,7 +67,8 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 		file = redirectToOpenName(request)
 	}
 	outcome := classifySave(txn, &file, request)
-	if len(request.Writes) > 0 && (outcome == protocol.OutcomeMerged || outcome == protocol.OutcomeApplied && request.Retained > 0) {
+	if len(request.Writes) > 0 &&
+		(outcome == protocol.OutcomeMerged || outcome == protocol.OutcomeApplied && request.Retained > 0) {
 		if err := checkExtentLimit(txn, &command.Origin, file.entry, len(request.Writes), 0); err != nil {
 			return nil, err
 		}
@@ -94,7 +95,8 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 		}
 		return newResult(protocol.OutcomeUnlinked, nil), nil
 	case request.Resume != 0:
-		if entry != nil && entry.Provisional != nil && entry.Provisional.Epoch == request.Resume { // The fence has not arrived yet.
+		// The fence has not arrived yet.
+		if entry != nil && entry.Provisional != nil && entry.Provisional.Epoch == request.Resume {
 			entry.Provisional.Epoch = request.ID.Epoch
 			PutEntry(txn, entry)
 		}
@@ -137,7 +139,8 @@ func withdrawProvisional(txn *statemachine.Txn, entry *Entry, request *protocol.
 	if entry != nil && entry.Unsaved && txn.ClusterVersion >= 3 { // The name would stay without an object.
 		return
 	}
-	if entry != nil && entry.Provisional != nil && entry.Provisional.Epoch == request.ID.Epoch && (!request.Withdraw || entry.Stat.Revision == request.Base) {
+	if entry != nil && entry.Provisional != nil && entry.Provisional.Epoch == request.ID.Epoch &&
+		(!request.Withdraw || entry.Stat.Revision == request.Base) {
 		entry.Provisional = nil
 		PutEntry(txn, entry)
 	}
@@ -152,12 +155,14 @@ func classifySave(txn *statemachine.Txn, file *resolution, request *protocol.Sav
 	entry := file.entry
 	switch {
 	case entry == nil && isEmptySave(request), file.forward.RemovalReason == RemovalUnlinked &&
-		(file.forward.Remover == request.ID.Epoch && !request.SurvivesRemoval || len(request.Writes) == 0 || txn.ClusterVersion == 1):
+		(file.forward.Remover == request.ID.Epoch && !request.SurvivesRemoval || len(request.Writes) == 0 ||
+			txn.ClusterVersion == 1):
 		return protocol.OutcomeUnlinked
 	case entry == nil, request.Unfinished:
 		return protocol.OutcomeConflict
 	case request.Base == entry.Stat.Revision && (request.Retained == 0 || request.BaseSize == entry.Stat.Size):
-		return protocol.OutcomeApplied // The sizes differ for the conflict copy of an append, which is shorter than its handle.
+		// The sizes differ for the conflict copy of an append, which is shorter than its handle.
+		return protocol.OutcomeApplied
 	case isEmptySave(request):
 		return protocol.OutcomeMerged
 	case txn.ClusterVersion >= 3 && !request.HasInexactBase && entry.isOnlyCopiedSince(request.Base, request.BaseSize):
@@ -189,9 +194,11 @@ func (e *Entry) isOnlyTruncatedSince(base model.Revision) bool {
 	return e.TruncationRevision == e.Stat.Revision && e.TruncationBase <= base && base < e.Stat.Revision
 }
 
-// isOnlyCopiedSince reports whether an import follows base, which had baseSize bytes, and e still has exactly those bytes.
+// isOnlyCopiedSince reports whether an import follows base, which had baseSize bytes, and e still has exactly those
+// bytes.
 func (e *Entry) isOnlyCopiedSince(base model.Revision, baseSize uint64) bool {
-	return base < e.Stat.ImportRevision && !e.Stat.HasImportedBytesAfter(base) && e.Stat.AppendBase <= base && e.Stat.Size == baseSize
+	return base < e.Stat.ImportRevision && !e.Stat.HasImportedBytesAfter(base) && e.Stat.AppendBase <= base &&
+		e.Stat.Size == baseSize
 }
 
 // recordTruncation follows the addition of a revision without writes.
@@ -291,8 +298,9 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	return nil
 }
 
-// getNextModifyTime returns the earliest modification time of the save that follows stat. One that lies in the future advances
-// with the clock, so that a program which compares seconds notices the save. The limit lets the clock catch up with it.
+// getNextModifyTime returns the earliest modification time of the save that follows stat. One that lies in the future
+// advances with the clock, so that a program which compares seconds notices the save. The limit lets the clock catch up
+// with it.
 func getNextModifyTime(txn *statemachine.Txn, stat *model.Stat) int64 {
 	const maxStep = int64(2 * time.Second)
 	previous := stat.Attributes.ModifyTime
@@ -318,7 +326,8 @@ func recordLockFiles(stat, previous *model.Stat, lockFiles []model.InodeID) {
 
 // recordWrittenRanges lets saves from older revisions merge with the newest one, which made writes.
 func recordWrittenRanges(txn *statemachine.Txn, entry *Entry, writes model.Extents) {
-	limit, isReplay := maxWrittenRanges, txn.ClusterVersion == 1 // A replayed save must make the conflict copy that it made then.
+	// A replayed save must make the conflict copy that it made then.
+	limit, isReplay := maxWrittenRanges, txn.ClusterVersion == 1
 	if locks.Load(txn, entry.Stat.Inode).IsLockedEntirely() {
 		if limit = maxExclusiveWrittenRanges; isReplay {
 			entry.MergeFloor, entry.Written = entry.Stat.Revision, nil
@@ -343,7 +352,8 @@ func recordWrittenRanges(txn *statemachine.Txn, entry *Entry, writes model.Exten
 func findDisplacedBase(txn *statemachine.Txn, command *SaveCommand, file *resolution) (resolution, bool) {
 	displaced := file.getDisplacement()
 	// Unfinished content must not replace the confirmed save in that copy.
-	if displaced == nil || displaced.Revision != command.Request.Base || command.Request.HasInexactBase || command.Request.Unfinished && txn.ClusterVersion >= 3 {
+	if displaced == nil || displaced.Revision != command.Request.Base || command.Request.HasInexactBase ||
+		command.Request.Unfinished && txn.ClusterVersion >= 3 {
 		return resolution{}, false
 	}
 	found, err := resolveFile(txn, &command.Origin, displaced.Copy)
@@ -407,11 +417,14 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 	if err := includeBase(txn, request); err != nil {
 		return nil, err
 	}
-	content := model.Snapshot{Stat: model.Stat{Kind: model.KindFile, Attributes: base.Stat.Attributes, Size: request.Size}, Extents: request.Writes}
+	content := model.Snapshot{
+		Stat: model.Stat{Kind: model.KindFile, Attributes: base.Stat.Attributes, Size: request.Size}, Extents: request.Writes,
+	}
 	request.Mask.Copy(&content.Stat.Attributes, &request.Attributes)
 	content.Stat.Attributes.ModifyTime = request.ModifyTime
 	restrictSavedCopy(txn, &content.Stat.Attributes, request, winner)
-	duplicate := createConflictCopy(txn, directory, request.File.Location.Name, &content, Author{command.Origin.Host, request.User}, cause)
+	duplicate := createConflictCopy(txn, directory, request.File.Location.Name, &content,
+		Author{command.Origin.Host, request.User}, cause)
 	if !request.LacksDirectory {
 		duplicate.inheritFromOriginal(directory, request.File.Location.Name)
 		duplicate.inheritFromBase(txn, request, winner, cause)

@@ -31,7 +31,9 @@ func TestSavesFromOneBase(t *testing.T) {
 			h := newSimulation(t).addHost("h1")
 			base := h.createFile(scan, "....")
 			var reply *protocol.FileReply
-			for _, save := range []protocol.SaveRequest{h.newSave(base, test.firstOffset, "11"), h.newSave(base, test.secondOffset, "22")} {
+			for _, save := range []protocol.SaveRequest{
+				h.newSave(base, test.firstOffset, "11"), h.newSave(base, test.secondOffset, "22"),
+			} {
 				save.Append, save.Locked = test.isAppend, test.isLocked
 				reply = h.saveFile(save)
 			}
@@ -100,7 +102,9 @@ func TestPrefixLimitsHost(t *testing.T) {
 	require.Equal(t, allowed, h.openFile(locate(root, "allowed")).Snapshot.Stat.Inode)
 	inside := h.createFile(locate(allowed, "file"), "x")
 
-	_, lookupError := namespace.Lookup.Call(context.Background(), h, root.Home(), &namespace.FileQuery{Origin: h.origin, File: getRef(outside)})
+	_, lookupError := namespace.Lookup.Call(context.Background(), h, root.Home(), &namespace.FileQuery{
+		Origin: h.origin, File: getRef(outside),
+	})
 	_, saveError := h.trySave(h.newSave(outside, 0, "x"))
 	for _, err := range []error{
 		lookupError, saveError, h.setLock(outside, model.LockShared, 0, 1),

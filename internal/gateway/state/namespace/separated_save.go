@@ -5,10 +5,12 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
-// isOpenNameSeparated reports whether an object write or delete can have taken the name that the handle of request opened
-// from its inode. The writes then raced with that change, and must not reach the other names. entry is that of the inode, or nil.
+// isOpenNameSeparated reports whether an object write or delete can have taken the name that the handle of request
+// opened from its inode. The writes then raced with that change, and must not reach the other names. entry is that of
+// the inode, or nil.
 func isOpenNameSeparated(reader kv.Reader, entry *Entry, request *protocol.SaveRequest) bool {
-	if request.OpenLocation == nil || len(request.Writes) == 0 || entry != nil && entry.Stat.SeparationCount <= request.SeparationCount {
+	if request.OpenLocation == nil || len(request.Writes) == 0 ||
+		entry != nil && entry.Stat.SeparationCount <= request.SeparationCount {
 		return false
 	}
 	var opened *Entry

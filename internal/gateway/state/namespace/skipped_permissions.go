@@ -30,9 +30,12 @@ func (e *Entry) recordPermissionChange(txn *statemachine.Txn, request *protocol.
 	e.Sync.PermissionChange = &PermissionChange{Mask: mask, Time: txn.Time}
 }
 
-// RestrictSkippedPermissions changes the attributes that an import has taken from skipped, which may be nil, wherever e can have
-// newer ones: its owner and group stay, and the mode gains no bit. hasBase means that e descends from the base of the key.
-func (e *Entry) RestrictSkippedPermissions(txn *statemachine.Txn, attributes *model.Attributes, skipped *keytable.SkippedVersions, hasBase bool) {
+// RestrictSkippedPermissions changes the attributes that an import has taken from skipped, which may be nil, wherever e
+// can have newer ones: its owner and group stay, and the mode gains no bit. hasBase means that e descends from the base
+// of the key.
+func (e *Entry) RestrictSkippedPermissions(
+	txn *statemachine.Txn, attributes *model.Attributes, skipped *keytable.SkippedVersions, hasBase bool,
+) {
 	if skipped == nil || e.NeedsMetadata && !e.Sync.KeepsPermissions {
 		return
 	}

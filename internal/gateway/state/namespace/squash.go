@@ -11,11 +11,13 @@ import (
 )
 
 // A host with root squashing can act as any user but root. These are its checks of a file, which must be atomic
-// with the change. Package mountserver checks directories and reads. See journal/decisions/root-squash-on-the-gateway.md.
+// with the change. Package mountserver checks directories and reads. See
+// journal/decisions/root-squash-on-the-gateway.md.
 
 // NewSquashError returns the refusal of a request that needs the rights of root.
 func (o *Origin) NewSquashError() error {
-	return status.Errorf(status.PermissionDenied, "the request needs the rights of root, which the certificate of host %q denies", o.Host)
+	return status.Errorf(status.PermissionDenied,
+		"the request needs the rights of root, which the certificate of host %q denies", o.Host)
 }
 
 // excludesWriter reports whether only root may write e, which may be nil, and origin is squashed.
@@ -25,7 +27,8 @@ func (e *Entry) excludesWriter(origin *Origin) bool {
 
 // recordSquashedBase runs before e is stored. A change of permissions must not end the saves of open handles.
 func (e *Entry) recordSquashedBase() {
-	if previous := &e.stored.header.Stat; previous.Inode == e.Stat.Inode && e.Stat.Kind == model.KindFile && !e.stored.header.NeedsMetadata &&
+	if previous := &e.stored.header.Stat; previous.Inode == e.Stat.Inode && e.Stat.Kind == model.KindFile &&
+		!e.stored.header.NeedsMetadata &&
 		previous.Attributes.PermitsNonRoot(model.AccessWrite) && !e.Stat.Attributes.PermitsNonRoot(model.AccessWrite) {
 		e.Stat.SquashedBaseLimit = previous.Revision + 1
 	}
@@ -73,7 +76,8 @@ func checkSquashedChange(command *SetAttributesCommand, entry *Entry) error {
 	if request.ClearsPrivileges {
 		mask &^= protocol.SetMode
 	}
-	if mask != 0 || request.ClearsPrivileges && entry.IsDirectory() || entry.excludesWriter(&command.Origin) && stat.Revision >= stat.SquashedBaseLimit {
+	if mask != 0 || request.ClearsPrivileges && entry.IsDirectory() ||
+		entry.excludesWriter(&command.Origin) && stat.Revision >= stat.SquashedBaseLimit {
 		return command.Origin.NewSquashError()
 	}
 	return nil
@@ -91,9 +95,9 @@ func (e *Entry) hashWritableKey(reader kv.Reader) uint64 {
 	return xxhash.Sum64String(parent.GetKey(e.location.Name, model.KindFile))
 }
 
-// retainUnprovenCopy handles a save to a missing file whose conflict copy would add a name to a directory of root. Unless
-// the shard remembers that a writable file has left that name, the content becomes a retained copy and the save fails,
-// so that the handle does not continue. It returns nil if the save may have its conflict copy.
+// retainUnprovenCopy handles a save to a missing file whose conflict copy would add a name to a directory of root.
+// Unless the shard remembers that a writable file has left that name, the content becomes a retained copy and the save
+// fails, so that the handle does not continue. It returns nil if the save may have its conflict copy.
 func retainUnprovenCopy(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	request := &command.Request
 	if !command.Origin.IsDirectoryProtected {
@@ -124,7 +128,8 @@ func HashRemovedDirectory(prefix string) uint64 {
 	return HashObject(&model.ObjectRef{Key: prefix + "\x00"})
 }
 
-// HashWritableDirectory returns the RetiredObjectQuery.Hash that shows that a directory with prefix was writable for other users than root.
+// HashWritableDirectory returns the RetiredObjectQuery.Hash that shows that a directory with prefix was writable for
+// other users than root.
 func HashWritableDirectory(prefix string) uint64 { return HashObject(&model.ObjectRef{Key: prefix}) }
 
 // recordWritableDirectory runs when e leaves its name. A squashed host that still uses it can then restore it.

@@ -21,7 +21,9 @@ const (
 
 func makeStamp(txn *statemachine.Txn) *Stamp {
 	rounds := getRounds(txn)
-	stamp := &Stamp{Shard: txn.Shard, Index: rounds.IndexOffset + txn.Index, Term: txn.Term, Uptime: txn.Uptime, Round: rounds.Current}
+	stamp := &Stamp{
+		Shard: txn.Shard, Index: rounds.IndexOffset + txn.Index, Term: txn.Term, Uptime: txn.Uptime, Round: rounds.Current,
+	}
 	if stamp.Round == 0 {
 		stamp.Time = txn.Time
 	}
@@ -31,8 +33,10 @@ func makeStamp(txn *statemachine.Txn) *Stamp {
 // measureObjectAge returns a lower bound of the age of an imported version. It holds unless the
 // bucket's clock has jumped and the gateway's is wrong in the same direction.
 func measureObjectAge(txn *statemachine.Txn, request *keytable.Import) time.Duration {
-	age := time.Duration(min(txn.Time, cmp.Or(request.StoreTime, request.WriteTime))-request.WriteTime) - WriteTimeResolution
-	if keytable.IsMultipartETag(request.Version.ETag) && txn.ClusterVersion >= 3 { // Its WriteTime is the start of the upload.
+	age := time.Duration(min(txn.Time, cmp.Or(request.StoreTime, request.WriteTime))-request.WriteTime) -
+		WriteTimeResolution
+	// Its WriteTime is the start of the upload.
+	if keytable.IsMultipartETag(request.Version.ETag) && txn.ClusterVersion >= 3 {
 		age -= maxUploadDuration
 	}
 	return max(0, age)
@@ -81,7 +85,8 @@ func (p *WritePair) OrderByAge(objectClock, fileClock *ClockReading) bool {
 		return false
 	}
 	// A PeerUptime beyond the peer's own reading is from before a reboot.
-	if began := fileClock.PeerUptime; began > 0 && began <= objectClock.Uptime && importUptime-int64(p.Object.Age) < began-int64(p.File.Age) {
+	if began := fileClock.PeerUptime; began > 0 && began <= objectClock.Uptime &&
+		importUptime-int64(p.Object.Age) < began-int64(p.File.Age) {
 		return true
 	}
 	// Otherwise the ages decide. As for leases, the rates of two clocks may differ by 10%.

@@ -17,7 +17,8 @@ type drawnClock struct {
 func drawClock(t *rapid.T) *drawnClock {
 	offset := rapid.Int64Range(0, 1e9)
 	return &drawnClock{
-		rapid.Int64Range(0, 8000).Draw(t, "election"), [2]int64{offset.Draw(t, "offset"), offset.Draw(t, "offset")}, rapid.Int64Range(95, 104).Draw(t, "rate"),
+		rapid.Int64Range(0, 8000).Draw(t, "election"), [2]int64{offset.Draw(t, "offset"), offset.Draw(t, "offset")},
+		rapid.Int64Range(95, 104).Draw(t, "rate"),
 	}
 }
 
@@ -26,7 +27,10 @@ func (c *drawnClock) readAt(realTime int64) *ClockReading {
 	if realTime >= c.electionTime {
 		term, start = 1, c.electionTime
 	}
-	return &ClockReading{Term: uint64(term), TermStart: c.offsets[term] + start*c.ratePercent, Uptime: c.offsets[term] + realTime*c.ratePercent}
+	return &ClockReading{
+		Term: uint64(term), TermStart: c.offsets[term] + start*c.ratePercent,
+		Uptime: c.offsets[term] + realTime*c.ratePercent,
+	}
 }
 
 func TestNoClockOrLeaderChangeMakesRacingImportOlder(t *testing.T) {
@@ -42,7 +46,8 @@ func TestNoClockOrLeaderChangeMakesRacingImportOlder(t *testing.T) {
 		isObjectOlder := (&WritePair{Object: object, File: file}).OrderByAge(objectClock.readAt(4000), fileClock.readAt(4001))
 		if importTime >= beginTime {
 			require.False(t, isObjectOlder)
-		} else if min(objectClock.electionTime, fileClock.electionTime) > 4001 && beginTime-importTime > (4001-beginTime)/4+2 {
+		} else if min(objectClock.electionTime, fileClock.electionTime) > 4001 &&
+			beginTime-importTime > (4001-beginTime)/4+2 {
 			require.True(t, isObjectOlder)
 		}
 	})

@@ -101,7 +101,8 @@ func sendTouch(txn *statemachine.Txn, directory *Directory, needsConfirmation bo
 		send = directoryTouched.Send
 	}
 	send(txn, directory.Location.Directory.Home(), &Touch{
-		Directory: directory.GetRef(), Time: directory.TouchTime, SuffixBound: directory.SuffixBound, NeedsConfirmation: needsConfirmation,
+		Directory: directory.GetRef(), Time: directory.TouchTime, SuffixBound: directory.SuffixBound,
+		NeedsConfirmation: needsConfirmation,
 	})
 }
 
@@ -120,7 +121,8 @@ func applyTouch(txn *statemachine.Txn, touch *Touch) {
 	}
 }
 
-// ApplyTouchTime advances the times of the directory e, unless they already cover touchTime, and reports whether it did.
+// ApplyTouchTime advances the times of the directory e, unless they already cover touchTime, and reports whether it
+// did.
 func (e *Entry) ApplyTouchTime(touchTime int64) bool {
 	if touchTime <= cmp.Or(e.TouchTime, e.Stat.ChangeTime) {
 		return false

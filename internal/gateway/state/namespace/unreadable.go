@@ -9,7 +9,8 @@ import (
 // While the store withholds the metadata of an object, its entry keeps NeedsMetadata, so each lookup asks
 // again. Hosts see it with mode 0, because it can be private.
 
-var errUnreadable = status.Errorf(status.PermissionDenied, "the attributes of the file are unknown, because the store withholds its object")
+var errUnreadable = status.Errorf(status.PermissionDenied,
+	"the attributes of the file are unknown, because the store withholds its object")
 
 // IsUnreadable reports whether the last attempt to read the kind and the attributes of e failed.
 func (e *Entry) IsUnreadable() bool { return e.NeedsMetadata && e.Sync.IsUnreadable }

@@ -21,7 +21,8 @@ func exportPermissions(txn *statemachine.Txn, request *Metadata) (*wire.Empty, e
 	if entry != nil && entry.State == EntryLive && !entry.NeedsMetadata && entry.Stat.Revision == request.Revision {
 		entry.Stat.PermissionSource = model.PermissionsOwn
 		directory, author := LoadParent(txn, entry), PermissionAuthor
-		if source := entry.Sync.Source; entry.Sync.Host != "" && source != nil && source.Key != directory.GetKey(entry.location.Name, entry.Stat.Kind) {
+		if source := entry.Sync.Source; entry.Sync.Host != "" && source != nil &&
+			source.Key != directory.GetKey(entry.location.Name, entry.Stat.Kind) {
 			author = entry.Sync.getAuthor() // The export is that of a rename.
 		}
 		CommitChange(txn, directory, entry, author)

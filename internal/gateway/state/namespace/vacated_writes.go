@@ -14,7 +14,8 @@ import (
 const (
 	// maxVacatedWriteCount bounds the length of that list.
 	maxVacatedWriteCount = 3
-	// An unlink is part of a save only if the replacement follows at once. A backup can last as long as an editing session.
+	// An unlink is part of a save only if the replacement follows at once. A backup can last as long as an editing
+	// session.
 	unlinkedWriteLifetime = 5 * time.Second
 	movedWriteLifetime    = 24 * time.Hour
 )
@@ -32,7 +33,9 @@ func (w *ObjectWrite) setVacatedExpiry(txn *statemachine.Txn, isUnlinked bool) {
 
 // FindVacatedWrites returns the ObjectWrite.Vacated of an import to location. replaced is the entry there, or nil.
 // replacesObject says whether the key had an object.
-func FindVacatedWrites(txn *statemachine.Txn, directory *Directory, location model.Location, replaced *Entry, replacesObject bool) (first *ObjectWrite) {
+func FindVacatedWrites(
+	txn *statemachine.Txn, directory *Directory, location model.Location, replaced *Entry, replacesObject bool,
+) (first *ObjectWrite) {
 	if txn.ClusterVersion < 3 {
 		return nil
 	}
@@ -51,7 +54,9 @@ func FindVacatedWrites(txn *statemachine.Txn, directory *Directory, location mod
 }
 
 // getLastObjectWrite returns the last object write of location, or nil. entry is the one there, or nil.
-func getLastObjectWrite(txn *statemachine.Txn, directory *Directory, location model.Location, entry *Entry) *ObjectWrite {
+func getLastObjectWrite(
+	txn *statemachine.Txn, directory *Directory, location model.Location, entry *Entry,
+) *ObjectWrite {
 	if entry.IsVisible() {
 		return entry.getObjectWrite()
 	}

@@ -30,7 +30,8 @@ func TestLongQueuesKeepTheirOrderInBothLockSpaces(t *testing.T) {
 		}
 		for range 12 {
 			isFlock, count := rapid.Bool().Draw(t, "flock"), 40-rapid.IntRange(0, 39).Draw(t, "count")
-			switch length := len(ownersBySpace[isFlock]); rapid.SampledFrom([]string{"queue", "unlock", "cancel", "rename"}).Draw(t, "step") {
+			switch length := len(ownersBySpace[isFlock]); rapid.SampledFrom([]string{"queue", "unlock", "cancel", "rename"}).
+				Draw(t, "step") {
 			case "queue":
 				for range count {
 					lastOwner++
@@ -50,7 +51,8 @@ func TestLongQueuesKeepTheirOrderInBothLockSpaces(t *testing.T) {
 				slices.Reverse(locations)
 			}
 			listed := map[bool][]uint64{}
-			for _, info := range mustCall(h.simulation, namespace.ListLocks.Operation, locations[0].Directory.Home(), &wire.Empty{}).Locks {
+			for _, info := range mustCall(h.simulation, namespace.ListLocks.Operation, locations[0].Directory.Home(),
+				&wire.Empty{}).Locks {
 				require.Equal(t, len(listed[info.Lock.Flock]) > 0, info.Waiting)
 				listed[info.Lock.Flock] = append(listed[info.Lock.Flock], info.Lock.Owner)
 			}

@@ -115,7 +115,8 @@ func (e *execution) checkRead(side side, key string, content []byte, floor uint6
 		return header, err
 	}
 	if err := e.history.checkOrder(e.rank, header, floor); err != nil {
-		e.results.Problems.AddViolation("P4", fmt.Errorf("%s of %s on the %s: %w", actionDefinitions[e.kind].name, key, side, err))
+		e.results.Problems.AddViolation("P4",
+			fmt.Errorf("%s of %s on the %s: %w", actionDefinitions[e.kind].name, key, side, err))
 	}
 	e.history.raiseFloor(e.rank, side, header)
 	return header, nil
@@ -128,7 +129,8 @@ func (e *execution) readDocument(side side) error {
 		_, err = e.checkRead(side, key, content, floor)
 	}
 	if err == nil && side == fileSide {
-		if checksum := binary.LittleEndian.Uint32(content); e.history.documents[e.rank].lastReadChecksum.Swap(checksum) == checksum {
+		if checksum := binary.LittleEndian.Uint32(
+			content); e.history.documents[e.rank].lastReadChecksum.Swap(checksum) == checksum {
 			e.results.CachedRead.Record(e.getElapsed() - e.offset)
 		}
 	}
@@ -271,7 +273,8 @@ func (e *execution) createDocument(side side) error {
 	}
 	// A sampled file joins the set afterwards, so that no rename or unlink takes it meanwhile.
 	isSampled := e.sampleVisibility(side, func(probe *execution) error {
-		err := probe.checkNewFile(side.getOpposite(), probe.directories[file.directoryIndex], probe.describeNewFile(side, file))
+		err := probe.checkNewFile(side.getOpposite(), probe.directories[file.directoryIndex],
+			probe.describeNewFile(side, file))
 		if err == nil {
 			probe.newFiles[side].addFile(file)
 		}

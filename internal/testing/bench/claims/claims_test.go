@@ -14,7 +14,8 @@ import (
 func newTestConfig() *Config {
 	return &Config{
 		Cluster:  &devcluster.Info{Mounts: make([]devcluster.MountInfo, 2)},
-		FileLoad: 1, ObjectLoad: 1, Duration: 20 * time.Second, Seed: 7, DocumentCount: 10_000, SizeDivisor: 64, GeneratorCount: 1,
+		FileLoad: 1, ObjectLoad: 1, Duration: 20 * time.Second, Seed: 7, DocumentCount: 10_000, SizeDivisor: 64,
+		GeneratorCount: 1,
 	}
 }
 
@@ -85,7 +86,9 @@ func TestRanksMapToDistinctKeysOfBaseLayer(t *testing.T) {
 
 func TestReadCheckDetectsStaleAndMixedContent(t *testing.T) {
 	history := newHistory(1<<runIDShift, classCount, 10)
-	e := &execution{generator: &generator{history: history, results: newResults(newTestConfig())}, action: action{rank: overwrittenClass}}
+	e := &execution{
+		generator: &generator{history: history, results: newResults(newTestConfig())}, action: action{rank: overwrittenClass},
+	}
 	countViolations := func(content []byte) int64 {
 		e.results.Problems.Violations = 0
 		_, _ = e.checkRead(fileSide, "key", content, history.getFloor(e.rank, fileSide))
@@ -101,7 +104,8 @@ func TestReadCheckDetectsStaleAndMixedContent(t *testing.T) {
 	require.NotZero(t, countViolations(simdata.NewDocument(simdata.Header{}, 100)), "the base document is older")
 	require.Zero(t, countViolations(simdata.NewDocument(later, 100)))
 	require.NotZero(t, countViolations(simdata.NewDocument(first, 100)))
-	require.NotZero(t, countViolations(append(simdata.NewDocument(later, 100)[:50], simdata.NewDocument(first, 100)[50:]...)))
+	require.NotZero(t,
+		countViolations(append(simdata.NewDocument(later, 100)[:50], simdata.NewDocument(first, 100)[50:]...)))
 }
 
 func TestMergeCombinesGeneratorsAndDetectsLostEdits(t *testing.T) {
@@ -132,7 +136,9 @@ func TestMergeCombinesGeneratorsAndDetectsLostEdits(t *testing.T) {
 func TestEachDirectoryAndFileIsAssignedToOneGenerator(t *testing.T) {
 	config := newTestConfig()
 	config.GeneratorIndex, config.GeneratorCount = 2, 4
-	g := &generator{config: *config, keys: newKeyspace(config), results: newResults(config), directories: []string{intakeDirectory}}
+	g := &generator{
+		config: *config, keys: newKeyspace(config), results: newResults(config), directories: []string{intakeDirectory},
+	}
 	for rank := range 99 {
 		g.directories = append(g.directories, g.keys.getDirectory(rank))
 	}

@@ -104,19 +104,23 @@ func (c *Config) validate() error {
 	case c.getHostCount() == 0:
 		return errors.New("the cluster has no mounts")
 	case !(c.FileLoad > 0 && c.ObjectLoad > 0) || c.Duration <= 0:
-		return fmt.Errorf("file load %v, object load %v and duration %v must be positive", c.FileLoad, c.ObjectLoad, c.Duration)
+		return fmt.Errorf("file load %v, object load %v and duration %v must be positive", c.FileLoad,
+			c.ObjectLoad, c.Duration)
 	case c.DocumentCount < minDocumentCount || c.DocumentCount > maxDocumentCount:
 		return fmt.Errorf("the document count is %d, expected %d to %d", c.DocumentCount, minDocumentCount, maxDocumentCount)
 	case c.DocumentSetCount < 0 || c.DocumentSetCount > c.DocumentCount/minDocumentCount:
-		return fmt.Errorf("the document set count is %d, expected 1 to %d", c.DocumentSetCount, c.DocumentCount/minDocumentCount)
+		return fmt.Errorf("the document set count is %d, expected 1 to %d", c.DocumentSetCount,
+			c.DocumentCount/minDocumentCount)
 	case c.SizeDivisor < 1 || c.SizeDivisor > maxSizeDivisor:
 		return fmt.Errorf("the size divisor is %d, expected 1 to %d", c.SizeDivisor, maxSizeDivisor)
 	case c.GeneratorIndex < 0 || c.GeneratorIndex >= c.GeneratorCount || c.GeneratorCount > maxGeneratorCount:
-		return fmt.Errorf("generator %d of %d is invalid, expected 0 <= index < count <= %d", c.GeneratorIndex, c.GeneratorCount, maxGeneratorCount)
+		return fmt.Errorf("generator %d of %d is invalid, expected 0 <= index < count <= %d", c.GeneratorIndex,
+			c.GeneratorCount, maxGeneratorCount)
 	case c.GeneratorCount > 1 && c.Seed == 0:
 		return errors.New("several generators need the same --seed")
 	case c.estimateActionCount() > maxActionCount:
-		return fmt.Errorf("the load and the duration give %.0f actions per generator, expected at most %d", c.estimateActionCount(), maxActionCount)
+		return fmt.Errorf("the load and the duration give %.0f actions per generator, expected at most %d",
+			c.estimateActionCount(), maxActionCount)
 	}
 	return c.Surge.validate()
 }

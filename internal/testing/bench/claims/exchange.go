@@ -17,7 +17,9 @@ const exchangeTimeout = 3 * time.Minute
 
 // exchangeMessages sends outgoing[i] to generator i through the bucket, and returns what each
 // generator has sent to this one. A message is deleted on receipt, so a later run can reuse the seed.
-func exchangeMessages[Message any](ctx context.Context, g *generator, step string, outgoing []Message) ([]Message, error) {
+func exchangeMessages[Message any](
+	ctx context.Context, g *generator, step string, outgoing []Message,
+) ([]Message, error) {
 	incoming, ownIndex := make([]Message, len(outgoing)), g.config.GeneratorIndex
 	getKey := func(sender, receiver int) string {
 		return fmt.Sprintf("generators/%d-%s-%d-%d", g.config.Seed, step, sender, receiver)

@@ -80,14 +80,15 @@ func (g *generator) listFinalChecks(ctx context.Context) (checks []finalCheck) {
 			if directory == intakeDirectory { // spread over the whole comparison, so that their shard does not limit its rate
 				position = g.directories[index/checksPerMount*checksPerMount*len(g.directories)/len(files)]
 			}
-			addCheck(position, g.makeNewKey(directory, int(file.GeneratorIndex), file.Number, documentSuffix), func(e *execution) error {
-				err := e.checkNewFile(fileSide, directory, file)
-				// The mount reads an uploaded object from the bucket, and the listing shows that its key is current.
-				if file.Creator == fileSide {
-					err = errors.Join(err, e.checkNewFile(objectSide, directory, file))
-				}
-				return err
-			})
+			addCheck(position, g.makeNewKey(directory, int(file.GeneratorIndex), file.Number, documentSuffix),
+				func(e *execution) error {
+					err := e.checkNewFile(fileSide, directory, file)
+					// The mount reads an uploaded object from the bucket, and the listing shows that its key is current.
+					if file.Creator == fileSide {
+						err = errors.Join(err, e.checkNewFile(objectSide, directory, file))
+					}
+					return err
+				})
 		}
 	}
 	for _, directory := range slices.Sorted(maps.Keys(checksByDirectory)) {
@@ -116,7 +117,8 @@ func (e *execution) compareDocument(rank int) error {
 		return err
 	}
 	if fileHeader != objectHeader {
-		return fmt.Errorf("%s has header %+v on the mount and %+v in the bucket", e.keys.getKey(rank), fileHeader, objectHeader)
+		return fmt.Errorf("%s has header %+v on the mount and %+v in the bucket", e.keys.getKey(rank),
+			fileHeader, objectHeader)
 	}
 	if fileHeader.Writer&racedFlag != 0 {
 		return fmt.Errorf("%s holds the save that raced with a PUT, expected the object", e.keys.getKey(rank))

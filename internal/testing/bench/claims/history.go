@@ -129,7 +129,8 @@ func (h *history) raiseFloor(rank int, side side, header simdata.Header) {
 // checkOrder returns an error if header is older than the write that started at floor.
 func (h *history) checkOrder(rank int, header simdata.Header, floor uint64) error {
 	if h.getInterval(rank, header).end < floor {
-		return fmt.Errorf("found writer %x sequence %d, which is older than sequence %d", header.Writer, header.Sequence, floor)
+		return fmt.Errorf("found writer %x sequence %d, which is older than sequence %d", header.Writer,
+			header.Sequence, floor)
 	}
 	return nil
 }

@@ -41,7 +41,8 @@ func (g *generator) prepareDocuments(ctx context.Context) error {
 		return g.listDirectories(ctx, isSparse)
 	}
 	err := bench.RunParallel(ctx, "uploading documents", bulkWorkerCount, len(ranks), func(_, index int) error {
-		return g.clients[index%len(g.clients)].PutObjectIfAbsent(ctx, g.keys.getKey(ranks[index]), g.keys.layer.GetDocument(g.keys.getLayerIndex(ranks[index])))
+		return g.clients[index%len(g.clients)].PutObjectIfAbsent(ctx, g.keys.getKey(ranks[index]),
+			g.keys.layer.GetDocument(g.keys.getLayerIndex(ranks[index])))
 	})
 	if err == nil {
 		err = g.listDirectories(ctx, isSparse)

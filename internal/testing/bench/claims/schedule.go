@@ -98,10 +98,12 @@ func generateSchedule(config *Config) iter.Seq[action] {
 		affinity := newHostAffinity(config, random, drawReadRank)
 		rates, totalRate := config.getRates(), config.estimateActionCount()/config.Duration.Seconds()
 		raceIndex := config.GeneratorIndex
-		for seconds := random.ExpFloat64() / totalRate; seconds < config.Duration.Seconds(); seconds += random.ExpFloat64() / totalRate {
+		for seconds := random.ExpFloat64() / totalRate; seconds <
+			config.Duration.Seconds(); seconds += random.ExpFloat64() / totalRate {
 			next := action{offset: time.Duration(seconds * float64(time.Second)), rank: noRank, random: random.Uint64()}
 			next.hostIndex = int(next.random >> 32 % uint64(config.getHostCount()))
-			for remainder := random.Float64() * totalRate; next.kind < actionKindCount-1 && remainder >= rates[next.kind]; next.kind++ {
+			for remainder := random.Float64() * totalRate; next.kind < actionKindCount-1 &&
+				remainder >= rates[next.kind]; next.kind++ {
 				remainder -= rates[next.kind]
 			}
 			if config.Surge.omitsAction(next, random) {

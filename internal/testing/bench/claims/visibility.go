@@ -20,7 +20,9 @@ func (e *execution) sampleVisibility(side side, check func(probe *execution) err
 	probe := action{offset: g.getElapsed(), random: e.source.Uint64()}
 	probe.hostIndex = int(e.source.Uint64() % uint64(len(g.hosts)))
 	due := g.nextSampleOffsets[side].Load()
-	if int64(probe.offset) < due || !g.nextSampleOffsets[side].CompareAndSwap(due, int64(probe.offset)+int64(sampleInterval)*int64(g.config.GeneratorCount)) {
+	if int64(probe.offset) < due ||
+		!g.nextSampleOffsets[side].CompareAndSwap(due,
+			int64(probe.offset)+int64(sampleInterval)*int64(g.config.GeneratorCount)) {
 		return false
 	}
 	g.probes.Go(func() {
@@ -67,7 +69,9 @@ func (e *execution) checkDocument(side side, rank int, floor uint64) (simdata.He
 
 func (e *execution) checkNewFile(side side, directory string, file expectedFile) error {
 	key := e.makeNewKey(directory, int(file.GeneratorIndex), file.Number, documentSuffix)
-	expected := simdata.Header{Writer: makeWriter(e.history.writer>>runIDShift, int(file.GeneratorIndex)), Sequence: uint64(file.Sequence)}
+	expected := simdata.Header{
+		Writer: makeWriter(e.history.writer>>runIDShift, int(file.GeneratorIndex)), Sequence: uint64(file.Sequence),
+	}
 	header, err := e.fetchHeader(side, key)
 	if err == nil && header != expected {
 		return fmt.Errorf("%s on the %s has header %+v, expected %+v", key, side, header, expected)

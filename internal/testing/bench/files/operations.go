@@ -63,7 +63,9 @@ func RunOperations(ctx context.Context, mounts []string, entryCount int) (*Opera
 	}
 	run := &operationsRun{ctx: ctx, roots: roots}
 	err = run.measureFlatDirectory(entryCount)
-	for _, measure := range []func(int) error{run.measureTree, run.measureAppends, run.measureRenames, run.measureLockHandover} {
+	for _, measure := range []func(int) error{
+		run.measureTree, run.measureAppends, run.measureRenames, run.measureLockHandover,
+	} {
 		if err == nil {
 			err = measure(min(entryCount, maxSequentialCount))
 		}
@@ -76,7 +78,9 @@ func (r *operationsRun) formatPath(mountIndex int, format string, args ...any) s
 }
 
 // timeProgram fails unless the program prints fileCount names that end in .pdf.
-func (r *operationsRun) timeProgram(fileCount int, input io.Reader, name string, args ...string) (ProgramTiming, error) {
+func (r *operationsRun) timeProgram(
+	fileCount int, input io.Reader, name string, args ...string,
+) (ProgramTiming, error) {
 	command := exec.CommandContext(r.ctx, name, args...)
 	command.Stdin, command.Stderr = input, os.Stderr
 	start := time.Now()
@@ -95,9 +99,10 @@ func (r *operationsRun) measureFlatDirectory(count int) (err error) {
 	if err := os.Mkdir(r.formatPath(0, "flat"), 0o755); err != nil {
 		return err
 	}
-	r.report.CreateFlat, err = measureThroughput(r.ctx, "create in one directory", operationWorkerCount, count, func(worker, index int) error {
-		return bench.CreateFile(r.formatPath(worker, "flat/%d.pdf", index), []byte("x"))
-	})
+	r.report.CreateFlat, err = measureThroughput(r.ctx, "create in one directory", operationWorkerCount, count,
+		func(worker, index int) error {
+			return bench.CreateFile(r.formatPath(worker, "flat/%d.pdf", index), []byte("x"))
+		})
 	if err == nil {
 		r.report.ListLong, err = r.timeProgram(count, nil, "ls", "-l", r.formatPath(1, "flat"))
 	}
@@ -109,7 +114,9 @@ func (r *operationsRun) measureTree(count int) (err error) {
 	writer := tar.NewWriter(&archive)
 	for index := range count {
 		name := fmt.Sprintf("tree/%d/%d.pdf", index/filesPerDirectory, index)
-		headerErr := writer.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: archivedFileSize, ModTime: time.Now().Add(-time.Hour)})
+		headerErr := writer.WriteHeader(&tar.Header{
+			Name: name, Mode: 0o644, Size: archivedFileSize, ModTime: time.Now().Add(-time.Hour),
+		})
 		_, writeErr := writer.Write(simdata.NewDocument(simdata.Header{Sequence: uint64(index)}, archivedFileSize))
 		err = errors.Join(err, headerErr, writeErr)
 	}
@@ -130,7 +137,8 @@ func (r *operationsRun) measureTree(count int) (err error) {
 
 func (r *operationsRun) measureAppends(count int) (err error) {
 	const script = `for index in $(seq "$1"); do echo "$index.pdf" >> "$2"; done; cat "$2"`
-	r.report.Append, err = r.timeProgram(count, nil, "sh", "-ec", script, "sh", strconv.Itoa(count), r.formatPath(0, "log"))
+	r.report.Append, err = r.timeProgram(count, nil, "sh", "-ec", script, "sh", strconv.Itoa(count),
+		r.formatPath(0, "log"))
 	return err
 }
 
@@ -141,9 +149,10 @@ func (r *operationsRun) measureRenames(count int) (err error) {
 	if err != nil {
 		return err
 	}
-	r.report.RenameAcross, err = measureThroughput(r.ctx, "rename across directories", operationWorkerCount, count, func(worker, index int) error {
-		return bench.RenameFile(r.formatPath(worker, "flat/%d.pdf", index), r.formatPath(worker, "%d/moved.pdf", index))
-	})
+	r.report.RenameAcross, err = measureThroughput(r.ctx, "rename across directories", operationWorkerCount, count,
+		func(worker, index int) error {
+			return bench.RenameFile(r.formatPath(worker, "flat/%d.pdf", index), r.formatPath(worker, "%d/moved.pdf", index))
+		})
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,9 @@ type Throughput struct {
 	bench.Latency
 }
 
-func measureThroughput(ctx context.Context, description string, workerCount, count int, task func(worker, index int) error) (Throughput, error) {
+func measureThroughput(
+	ctx context.Context, description string, workerCount, count int, task func(worker, index int) error,
+) (Throughput, error) {
 	var latencies bench.Histogram
 	start := time.Now()
 	err := bench.RunParallel(ctx, description, workerCount, count, func(worker, index int) error {
@@ -91,7 +93,8 @@ type smallRun struct {
 // one mount, read, edited and renamed on the next, and checked and unlinked on the one after that.
 func RunSmall(ctx context.Context, config SmallConfig) (*SmallReport, error) {
 	if config.WorkerCount < 1 || config.FileCount < 1 || config.FileSize < simdata.HeaderSize {
-		return nil, fmt.Errorf("%d workers and %d files must be positive, and the file size %d at least %d", config.WorkerCount, config.FileCount, config.FileSize, simdata.HeaderSize)
+		return nil, fmt.Errorf("%d workers and %d files must be positive, and the file size %d at least %d",
+			config.WorkerCount, config.FileCount, config.FileSize, simdata.HeaderSize)
 	}
 	roots, err := createWorkDirectory(ctx, config.Mounts, "small-files")
 	if err != nil {
@@ -121,11 +124,14 @@ func RunSmall(ctx context.Context, config SmallConfig) (*SmallReport, error) {
 			return bench.RenameFile(run.getPath(index, 1, "a"), run.getPath(index, 1, "b"))
 		}},
 		{"check", &Throughput{}, func(worker, index int) error {
-			return waitUntilVisible(ctx, func() error { return run.readFile(worker, run.getPath(index, 2, "b"), run.getHeader(index, 1)) })
+			return waitUntilVisible(ctx, func() error {
+				return run.readFile(worker, run.getPath(index, 2, "b"), run.getHeader(index, 1))
+			})
 		}},
 		{"unlink", &report.Unlink, func(_, index int) error { return os.Remove(run.getPath(index, 2, "b")) }},
 	} {
-		if *phase.result, err = measureThroughput(ctx, phase.description, config.WorkerCount, config.FileCount, phase.task); err != nil {
+		if *phase.result, err = measureThroughput(ctx, phase.description, config.WorkerCount, config.FileCount,
+			phase.task); err != nil {
 			return nil, err
 		}
 	}

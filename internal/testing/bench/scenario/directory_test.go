@@ -17,7 +17,9 @@ func TestEachIntakeFileIsClaimedOnce(t *testing.T) {
 
 // The directory is large enough for its copies to be shared with the gateway that is killed.
 func TestLargeFlatRenameSurvivesLossOfGateway(t *testing.T) {
-	report, err := RunRename(t.Context(), startCluster(t), RenameConfig{FileCount: 12_000, IsFlat: true, WriteRate: 30, KillGateway: true, RenameAgain: true})
+	report, err := RunRename(t.Context(), startCluster(t), RenameConfig{
+		FileCount: 12_000, IsFlat: true, WriteRate: 30, KillGateway: true, RenameAgain: true,
+	})
 	require.NoError(t, err)
 	require.Positive(t, report.CheckedWrites)
 }

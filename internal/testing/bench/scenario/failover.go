@@ -33,7 +33,8 @@ type Failover struct {
 func RunFailover(ctx context.Context, config claims.Config, failover Failover) (*claims.Report, error) {
 	gateways, stores := config.Cluster.Gateways, config.Cluster.Stores
 	if len(gateways) < 3 || failover.KillStore && len(stores) < 3 {
-		return nil, fmt.Errorf("the cluster has %d gateways and %d store nodes, but a failover needs 3", len(gateways), len(stores))
+		return nil, fmt.Errorf("the cluster has %d gateways and %d store nodes, but a failover needs 3",
+			len(gateways), len(stores))
 	}
 	index := rand.N(len(gateways))
 	pid, faultDuration := gateways[index].PID, config.Duration*2/3
@@ -50,7 +51,9 @@ func RunFailover(ctx context.Context, config claims.Config, failover Failover) (
 	case failover.Fault == "outage" && failover.Cluster != nil:
 		injectFault = func() error { return restartGateways(ctx, failover.Cluster) }
 	default:
-		return nil, fmt.Errorf("--fault is %q, expected kill, pause, stutter, delay (with --round-trip) or outage (without --cluster)", failover.Fault)
+		return nil,
+			fmt.Errorf("--fault is %q, expected kill, pause, stutter, delay (with --round-trip) or outage (without --cluster)",
+				failover.Fault)
 	}
 	config.DuringLoad = func(ctx context.Context) error {
 		err := clock.Sleep(ctx, config.Duration-faultDuration)
@@ -70,7 +73,8 @@ func RunFailover(ctx context.Context, config claims.Config, failover Failover) (
 }
 
 func pauseProcess(ctx context.Context, pid int, duration time.Duration) error {
-	return errors.Join(signalProcess(pid, syscall.SIGSTOP), clock.Sleep(ctx, duration), signalProcess(pid, syscall.SIGCONT))
+	return errors.Join(signalProcess(pid, syscall.SIGSTOP), clock.Sleep(ctx, duration),
+		signalProcess(pid, syscall.SIGCONT))
 }
 
 func stutterProcess(ctx context.Context, pid int, duration time.Duration) (err error) {

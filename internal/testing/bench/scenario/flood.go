@@ -22,9 +22,12 @@ type FloodReport struct {
 
 // RunFlood is RunOverload on all mounts but the first, which creates files from threadCount
 // threads as fast as it can, in directoryCount directories.
-func RunFlood(ctx context.Context, config claims.Config, threadCount, directoryCount, coreCount int) (*FloodReport, error) {
+func RunFlood(
+	ctx context.Context, config claims.Config, threadCount, directoryCount, coreCount int,
+) (*FloodReport, error) {
 	if threadCount < 1 || directoryCount < 1 {
-		return nil, fmt.Errorf("--threads is %d and --directories is %d, expected at least 1 each", threadCount, directoryCount)
+		return nil, fmt.Errorf("--threads is %d and --directories is %d, expected at least 1 each", threadCount,
+			directoryCount)
 	}
 	return runSession(ctx, config.Cluster, "flood", func(s *session) (*FloodReport, error) {
 		grid := fileGrid{session: s, directoryCount: directoryCount}
@@ -52,9 +55,12 @@ func RunFlood(ctx context.Context, config claims.Config, threadCount, directoryC
 		if err != nil {
 			return nil, err
 		}
-		report := &FloodReport{othersReport, bench.ComputeRatio(createdCount.Load(), config.Duration.Seconds()), latencies.Summarize()}
-		return report, bench.RunParallel(ctx, "checking both sides", bulkWorkerCount, int(createdCount.Load()), func(_, index int) error {
-			return s.waitForConvergence(func() error { return s.checkBothSides(grid.getKey(index), index) })
-		})
+		report := &FloodReport{
+			othersReport, bench.ComputeRatio(createdCount.Load(), config.Duration.Seconds()), latencies.Summarize(),
+		}
+		return report, bench.RunParallel(ctx, "checking both sides", bulkWorkerCount, int(createdCount.Load()),
+			func(_, index int) error {
+				return s.waitForConvergence(func() error { return s.checkBothSides(grid.getKey(index), index) })
+			})
 	})
 }

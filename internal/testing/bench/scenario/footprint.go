@@ -35,7 +35,9 @@ func RunIdle(ctx context.Context, info *devcluster.Info, duration time.Duration)
 		}
 		err := bench.RunParallel(ctx, "saving on each mount", bulkWorkerCount, len(info.Mounts), func(_, index int) error {
 			key := fmt.Sprintf("%s/%d.pdf", s.directory, index)
-			return errors.Join(s.saveDocument(index, key, index), s.waitForConvergence(func() error { return s.checkBothSides(key, index) }))
+			return errors.Join(s.saveDocument(index, key, index), s.waitForConvergence(func() error {
+				return s.checkBothSides(key, index)
+			}))
 		})
 		if err = errors.Join(err, clock.Sleep(ctx, duration/3)); err != nil {
 			return nil, err
@@ -83,10 +85,13 @@ func RunMemory(ctx context.Context, cluster *devcluster.Cluster) (*MemoryReport,
 		gateway := cluster.Gateways[0]
 		gateway.Kill()
 		start = time.Now()
-		if err := errors.Join(gateway.Restart(ctx), s.waitForConvergence(func() error { return gateway.CheckReady(ctx) })); err != nil {
+		if err := errors.Join(gateway.Restart(ctx), s.waitForConvergence(func() error {
+			return gateway.CheckReady(ctx)
+		})); err != nil {
 			return nil, err
 		}
 		report.RestartSeconds = getSecondsSince(start)
-		return report, bench.RunParallel(ctx, "checking documents", bulkWorkerCount, min(layer.Count, 10_000), checkRandomDocument)
+		return report, bench.RunParallel(ctx, "checking documents", bulkWorkerCount, min(layer.Count, 10_000),
+			checkRandomDocument)
 	})
 }

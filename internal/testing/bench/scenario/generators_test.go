@@ -77,7 +77,8 @@ func TestSharedFinalComparisonFindsEveryWrongObject(t *testing.T) {
 		return err
 	}
 	report := runGenerators(t, claims.Config{
-		Cluster: info, FileLoad: 1e-12, ObjectLoad: 0.005, ConvergenceTimeout: 20 * time.Second, DuringLoad: overwriteNewObjects,
+		Cluster: info, FileLoad: 1e-12, ObjectLoad: 0.005, ConvergenceTimeout: 20 * time.Second,
+		DuringLoad: overwriteNewObjects,
 	})
 	require.Positive(t, wrongCount)
 	require.Equal(t, wrongCount, report.Violations)

@@ -25,7 +25,9 @@ type HotSpotReport struct {
 // RunHotSpot runs the claims workload with one hot spot. With kind "document" each host reads one
 // file, and with "lock" edits one file under its lock, once per interval or as fast as it can.
 // With "directory" every new key goes to the intake directory.
-func RunHotSpot(ctx context.Context, config claims.Config, kind string, interval time.Duration) (*HotSpotReport, error) {
+func RunHotSpot(
+	ctx context.Context, config claims.Config, kind string, interval time.Duration,
+) (*HotSpotReport, error) {
 	return runSession(ctx, config.Cluster, "hot-spot", func(s *session) (*HotSpotReport, error) {
 		key, err := s.createContestedDocument(s.directory)
 		if err != nil {
@@ -58,12 +60,16 @@ func RunHotSpot(ctx context.Context, config claims.Config, kind string, interval
 	})
 }
 
-func (s *session) repeatOnEachHost(ctx context.Context, interval time.Duration, latencies *bench.Histogram, operation func(mountIndex int, buffer []byte) error) error {
+func (s *session) repeatOnEachHost(
+	ctx context.Context, interval time.Duration, latencies *bench.Histogram,
+	operation func(mountIndex int, buffer []byte) error,
+) error {
 	var group errgroup.Group
 	for mountIndex := range s.info.Mounts {
 		group.Go(func() error {
 			buffer := make([]byte, documentSize)
-			for delay := interval * time.Duration(mountIndex) / time.Duration(len(s.info.Mounts)); clock.Sleep(ctx, delay) == nil; {
+			for delay := interval * time.Duration(mountIndex) / time.Duration(len(s.info.Mounts)); clock.Sleep(ctx,
+				delay) == nil; {
 				start := time.Now()
 				if err := operation(mountIndex, buffer); err != nil || ctx.Err() != nil {
 					return err

@@ -24,7 +24,8 @@ const (
 	sampledClaimPeriod   = 499
 )
 
-// IntakeConfig describes a run of RunIntake. All generators need the same values, except GeneratorIndex, and equally many mounts.
+// IntakeConfig describes a run of RunIntake. All generators need the same values, except GeneratorIndex, and equally
+// many mounts.
 type IntakeConfig struct {
 	// PutRate is the total of all generators, per second.
 	PutRate  int
@@ -60,9 +61,11 @@ func RunIntake(ctx context.Context, info *devcluster.Info, config IntakeConfig) 
 	fileCount := int(float64(config.PutRate) * config.Duration.Seconds())
 	switch {
 	case config.PutRate < 1 || fileCount < 1 || config.ListInterval < 0:
-		return nil, fmt.Errorf("the rate %d, the duration %v and the interval %v must be positive", config.PutRate, config.Duration, config.ListInterval)
+		return nil, fmt.Errorf("the rate %d, the duration %v and the interval %v must be positive", config.PutRate,
+			config.Duration, config.ListInterval)
 	case config.GeneratorIndex < 0 || config.GeneratorIndex >= config.GeneratorCount:
-		return nil, fmt.Errorf("generator index %d is not below the generator count %d", config.GeneratorIndex, config.GeneratorCount)
+		return nil, fmt.Errorf("generator index %d is not below the generator count %d", config.GeneratorIndex,
+			config.GeneratorCount)
 	case config.GeneratorCount > 1 && config.StartTime.IsZero():
 		return nil, errors.New("several generators need a start time")
 	}
@@ -70,7 +73,10 @@ func RunIntake(ctx context.Context, info *devcluster.Info, config IntakeConfig) 
 		if !config.StartTime.IsZero() {
 			s.writer, s.directory = uint64(config.StartTime.Unix()), fmt.Sprintf("intake-%d", config.StartTime.Unix())
 		}
-		r := &intakeRun{session: s, IntakeConfig: config, fileCount: fileCount, files: make([]intakeFile, fileCount), claimsByMount: make([][]int, len(info.Mounts))}
+		r := &intakeRun{
+			session: s, IntakeConfig: config, fileCount: fileCount, files: make([]intakeFile, fileCount),
+			claimsByMount: make([][]int, len(info.Mounts)),
+		}
 		if err := r.createDirectories(); err != nil {
 			return nil, err
 		}
@@ -123,7 +129,9 @@ func (r *intakeRun) runLoad() error {
 	for mountIndex := range r.info.Mounts {
 		hosts.Go(func() { r.runHost(hostContext, mountIndex) })
 	}
-	if err := errors.Join(r.putFiles(), r.sendMessage("sent", nil), r.receiveMessages("sent", func([]byte) error { return nil })); err != nil {
+	if err := errors.Join(r.putFiles(), r.sendMessage("sent", nil), r.receiveMessages("sent", func([]byte) error {
+		return nil
+	})); err != nil {
 		return err
 	}
 	query := bucket.ListRequest{Prefix: r.getInbox(), StartAfter: r.getInbox(), Limit: 1}
@@ -144,7 +152,8 @@ func (r *intakeRun) putFiles() error {
 		if err := clock.Sleep(r.ctx, time.Until(r.getPutTime(index))); err != nil {
 			return err
 		}
-		err := r.objects.PutObjectIfAbsent(r.ctx, r.getInbox()+formatIntakeName(index), r.generateDocument(index, smallFileSize))
+		err := r.objects.PutObjectIfAbsent(r.ctx, r.getInbox()+formatIntakeName(index),
+			r.generateDocument(index, smallFileSize))
 		r.results.Put.Record(time.Since(r.getPutTime(index)))
 		return err
 	})
@@ -194,7 +203,8 @@ func (r *intakeRun) listInbox(mountIndex int) []int {
 func (r *intakeRun) claimFile(mountIndex, index int) {
 	name := formatIntakeName(index)
 	source, target, start := r.getInbox()+name, r.getClaimPrefix(mountIndex)+name, time.Now()
-	if err := bench.RenameFile(r.getPath(mountIndex, source), r.getPath(mountIndex, target)); errors.Is(err, fs.ErrNotExist) {
+	if err := bench.RenameFile(r.getPath(mountIndex, source), r.getPath(mountIndex, target)); errors.Is(err,
+		fs.ErrNotExist) {
 		atomic.AddInt64(&r.results.LostRaceCount, 1)
 		return
 	} else if err != nil {
@@ -211,7 +221,9 @@ func (r *intakeRun) claimFile(mountIndex, index int) {
 	}
 	if index%sampledClaimPeriod == 0 {
 		r.exportChecks.Go(func() {
-			if err := errors.Join(r.checkFile(mountIndex+1, target, index), r.waitForConvergence(func() error { return r.checkMove(source, target, index) })); err != nil {
+			if err := errors.Join(r.checkFile(mountIndex+1, target, index), r.waitForConvergence(func() error {
+				return r.checkMove(source, target, index)
+			})); err != nil {
 				r.results.AddViolation("P3", err)
 			}
 			r.results.ClaimToBucket.Record(time.Since(end))

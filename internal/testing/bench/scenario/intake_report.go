@@ -12,7 +12,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/bench"
 )
 
-// IntakeReport holds the figures of RunIntake. Delays after a PUT count from its scheduled start, and include that of the feed.
+// IntakeReport holds the figures of RunIntake. Delays after a PUT count from its scheduled start, and include that of
+// the feed.
 type IntakeReport struct {
 	Files   int     `json:"files"`
 	PutRate float64 `json:"puts_per_second"`
@@ -98,7 +99,8 @@ func (r *intakeRun) checkClaims(mountIndex int) error {
 	}
 	etags, objectErr := r.listETags(prefix)
 	if objectErr == nil && !maps.Equal(etags, expected) {
-		return fmt.Errorf("the %d objects in %s are not the %d files that its host claimed", len(etags), prefix, len(expected))
+		return fmt.Errorf("the %d objects in %s are not the %d files that its host claimed", len(etags), prefix,
+			len(expected))
 	}
 	names, fileErr := bench.ListDirectory(r.getPath(mountIndex+1, prefix))
 	return errors.Join(objectErr, fileErr, bench.CompareNames(names, slices.Sorted(maps.Keys(etags))))
@@ -144,9 +146,11 @@ func (r *intakeRun) checkAndReport() (*IntakeReport, error) {
 	return &IntakeReport{
 		Files: len(results.Claims), PutRate: bench.ComputeRatio(put.Count, results.PutTime.Seconds()),
 		ClaimRate: bench.ComputeRatio(2*results.SecondHalfClaimCount, r.Duration.Seconds()), LostRaces: results.LostRaceCount,
-		NamesPerListing: bench.ComputeRatio(results.ListedNameCount, listing.Count), DrainSeconds: bench.ComputeRatio(results.ConvergenceTime-r.Duration, time.Second),
-		Put: put, Listing: listing, Rename: results.Rename.Summarize(),
-		PutToListing: results.PutToListing.Summarize(), PutToClaim: results.PutToClaim.Summarize(), ClaimToBucket: results.ClaimToBucket.Summarize(),
-		Usage: results.Usage, Problems: &results.Problems,
+		NamesPerListing: bench.ComputeRatio(results.ListedNameCount, listing.Count),
+		DrainSeconds:    bench.ComputeRatio(results.ConvergenceTime-r.Duration, time.Second),
+		Put:             put, Listing: listing, Rename: results.Rename.Summarize(),
+		PutToListing: results.PutToListing.Summarize(), PutToClaim: results.PutToClaim.Summarize(),
+		ClaimToBucket: results.ClaimToBucket.Summarize(),
+		Usage:         results.Usage, Problems: &results.Problems,
 	}, err
 }

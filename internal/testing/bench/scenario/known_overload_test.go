@@ -12,7 +12,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
-// A burst shows the queues. The timeouts and a lag above 60 s need minutes of overload; see journal/bugs/open-cluster-limits.md.
+// A burst shows the queues. The timeouts and a lag above 60 s need minutes of overload; see
+// journal/bugs/open-cluster-limits.md.
 func TestKnownBugBurstOfTheDesignLoadDelaysCallsAndImports(t *testing.T) {
 	config := claims.Config{
 		Cluster: startSeededCluster(t), FileLoad: 0.25, ObjectLoad: 1, Duration: 400 * time.Millisecond,

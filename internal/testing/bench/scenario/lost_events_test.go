@@ -22,7 +22,9 @@ func TestLostEventLogHasOnlyKeysWithDroppedEvents(t *testing.T) {
 
 	keys, err := info.LostEventLog.ReadKeys()
 	require.NoError(t, err)
-	for key, expected := range map[string]bool{"b/c/\"lost\"": true, "b/c/": true, "b/": false, "a/delivered": false, "a/": false} {
+	for key, expected := range map[string]bool{
+		"b/c/\"lost\"": true, "b/c/": true, "b/": false, "a/delivered": false, "a/": false,
+	} {
 		require.Equal(t, expected, keys[key], key)
 	}
 }

@@ -86,7 +86,8 @@ func (s *session) runWhilePaused(pid int, duration time.Duration, action func() 
 // createContestedDocument returns the key of an exported document in a new directory.
 func (s *session) createContestedDocument(directory string) (string, error) {
 	key := directory + "/claim.pdf"
-	if err := errors.Join(os.MkdirAll(s.getPath(0, directory), 0o755), s.saveDocument(0, key, initialSequence)); err != nil {
+	if err := errors.Join(os.MkdirAll(s.getPath(0, directory), 0o755),
+		s.saveDocument(0, key, initialSequence)); err != nil {
 		return "", err
 	}
 	return key, s.waitForConvergence(func() error { return s.checkObject(key, initialSequence) })
@@ -169,7 +170,8 @@ func (s *session) checkSettledDirectory(directory, key string, expectedNameCount
 		return nil, err
 	}
 	err = s.waitForConvergence(func() error {
-		return errors.Join(s.checkFile(0, key, objectSequence), s.checkBothSides(key, objectSequence), s.compareDirectory(0, directory, expectedNameCount))
+		return errors.Join(s.checkFile(0, key, objectSequence), s.checkBothSides(key, objectSequence),
+			s.compareDirectory(0, directory, expectedNameCount))
 	})
 	if err != nil {
 		return nil, err
@@ -178,7 +180,9 @@ func (s *session) checkSettledDirectory(directory, key string, expectedNameCount
 	if err != nil {
 		return nil, err
 	}
-	for _, version := range slices.DeleteFunc(page.Versions, func(version bucket.Version) bool { return version.IsDeleteMarker }) {
+	for _, version := range slices.DeleteFunc(page.Versions, func(version bucket.Version) bool {
+		return version.IsDeleteMarker
+	}) {
 		_, content, err := s.objects.Get(s.ctx, version.Key, version.Version)
 		if err != nil {
 			return nil, err

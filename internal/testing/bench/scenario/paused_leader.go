@@ -28,10 +28,13 @@ func (s *session) getAccessKey(gateway devcluster.NodeInfo) string {
 // findExporter returns the gateway that sends the most PUTs while new files in directory are exported.
 func (s *session) findExporter(directory string) (devcluster.NodeInfo, error) {
 	before := bench.ReadStoreStatistics(s.ctx, s.info).Requests
-	err := bench.RunParallel(s.ctx, "finding the exporting gateway", probeSaveCount, probeSaveCount, func(_, index int) error {
-		key := fmt.Sprintf("%s/probe-%d.pdf", directory, index)
-		return errors.Join(s.saveDocument(0, key, initialSequence), s.waitForConvergence(func() error { return s.checkObject(key, initialSequence) }))
-	})
+	err := bench.RunParallel(s.ctx, "finding the exporting gateway", probeSaveCount, probeSaveCount,
+		func(_, index int) error {
+			key := fmt.Sprintf("%s/probe-%d.pdf", directory, index)
+			return errors.Join(s.saveDocument(0, key, initialSequence), s.waitForConvergence(func() error {
+				return s.checkObject(key, initialSequence)
+			}))
+		})
 	after := bench.ReadStoreStatistics(s.ctx, s.info).Requests
 	countPuts := func(gateway devcluster.NodeInfo) int {
 		return int(after[s.getAccessKey(gateway)]["PutObject"] - before[s.getAccessKey(gateway)]["PutObject"])
@@ -54,7 +57,9 @@ func (s *session) pauseLeader(directory string, duration time.Duration, isDelete
 		return result, err
 	}
 	if err = s.holdExport(gateway, key, isDelete); err == nil {
-		err = s.runWhilePaused(gateway.PID, duration, func() error { return s.putDocument(key, objectSequence, documentSize) })
+		err = s.runWhilePaused(gateway.PID, duration, func() error {
+			return s.putDocument(key, objectSequence, documentSize)
+		})
 	}
 	if err = errors.Join(err, clearStoreFaults(s.ctx, s.info)); err != nil {
 		return result, err

@@ -80,14 +80,18 @@ func RunRename(ctx context.Context, info *devcluster.Info, config RenameConfig) 
 		return nil, fmt.Errorf("the cluster has %d gateways, but a failover needs 3", len(info.Gateways))
 	}
 	return runSession(ctx, info, "rename", func(s *session) (_ *RenameReport, err error) {
-		r := &renameRun{session: s, oldRoot: s.directory + "/old/", newRoot: s.directory + "/new/", writes: map[string]treeWrite{}}
+		r := &renameRun{
+			session: s, oldRoot: s.directory + "/old/", newRoot: s.directory + "/new/", writes: map[string]treeWrite{},
+		}
 		r.report.RenameConfig, r.currentRoot = config, r.oldRoot
 		if err := r.createTree(); err != nil {
 			return nil, fmt.Errorf("create the tree: %w", err)
 		}
 		if config.PrefixWriteRate != 0 {
 			defer func() { err = errors.Join(err, clearStoreFaults(ctx, info)) }()
-			if err := setStoreFaults(ctx, info, func(faults *control.Faults) { faults.PrefixWriteRate = config.PrefixWriteRate }); err != nil {
+			if err := setStoreFaults(ctx, info, func(faults *control.Faults) {
+				faults.PrefixWriteRate = config.PrefixWriteRate
+			}); err != nil {
 				return nil, err
 			}
 		}
@@ -150,7 +154,9 @@ func (r *renameRun) moveTree() error {
 		disturbances = append(disturbances, func() error { return signalProcess(pid, syscall.SIGKILL) })
 	}
 	if r.report.RenameAgain {
-		disturbances = append(disturbances, func() error { return r.renameRoot(r.getSecondRoot()) }, func() error { return r.renameRoot(r.newRoot) })
+		disturbances = append(disturbances, func() error { return r.renameRoot(r.getSecondRoot()) }, func() error {
+			return r.renameRoot(r.newRoot)
+		})
 	}
 	err := r.renameRoot(r.newRoot)
 	for _, disturb := range disturbances {
@@ -172,7 +178,8 @@ func (r *renameRun) waitUntilVacated(root string) error {
 	query := bucket.ListRequest{Prefix: root}
 	return bench.WaitUntil(r.ctx, time.Now().Add(bulkTimeout), func() error {
 		return r.objects.VisitObjects(r.ctx, query, func(object *bucket.Object) error {
-			if write, exists := r.findWrite(strings.TrimPrefix(object.Key, root)); (exists && write.kind != hostEdit) || strings.HasSuffix(object.Key, "/") {
+			if write, exists := r.findWrite(strings.TrimPrefix(object.Key, root)); (exists && write.kind != hostEdit) ||
+				strings.HasSuffix(object.Key, "/") {
 				return nil
 			}
 			query.StartAfter = object.Key[:len(object.Key)-1]

@@ -84,7 +84,9 @@ func (r *renameRun) startWriters() (stop func() error) {
 		return repeatAtRate(ctx, writeRate/10, func(int) error { return writeNextFile(hostEdit) })
 	})
 	group.Go(func() error {
-		return repeatAtRate(ctx, otherDocumentRate, func(index int) error { return r.syncOtherDocument(index, &exportDelays, &importDelays) })
+		return repeatAtRate(ctx, otherDocumentRate, func(index int) error {
+			return r.syncOtherDocument(index, &exportDelays, &importDelays)
+		})
 	})
 	return func() error {
 		cancel()
@@ -135,7 +137,9 @@ func (r *renameRun) syncOtherDocument(index int, exportDelays, importDelays *ben
 	if err := measureDelay(exportDelays, saveErr, func() error { return r.checkObject(key, 0) }); err != nil {
 		return err
 	}
-	return measureDelay(importDelays, r.putDocument(key, 1, documentSize), func() error { return r.checkFile(index, key, 1) })
+	return measureDelay(importDelays, r.putDocument(key, 1, documentSize), func() error {
+		return r.checkFile(index, key, 1)
+	})
 }
 
 // listBothSides is listETags, and also checks that the mount has the same names.
@@ -178,7 +182,9 @@ func (r *renameRun) checkFinalState() error {
 		}
 		delete(newETags, name)
 	}
-	for root, unexplained := range map[string]map[string]string{r.oldRoot: oldETags, r.newRoot: newETags, r.getSecondRoot(): secondETags} {
+	for root, unexplained := range map[string]map[string]string{
+		r.oldRoot: oldETags, r.newRoot: newETags, r.getSecondRoot(): secondETags,
+	} {
 		for name := range unexplained {
 			return fmt.Errorf("%s has %d keys that no write explains, such as %s", root, len(unexplained), name)
 		}

@@ -120,7 +120,9 @@ func RunRoundTrips(ctx context.Context, info *devcluster.Info) (*RoundTripReport
 		if err := setStoreFaults(ctx, info, func(faults *control.Faults) { faults.Latency = info.RoundTrip }); err != nil {
 			return nil, err
 		}
-		report := &RoundTripReport{RoundTripMs: bench.ComputeRatio(info.RoundTrip, time.Millisecond), Actions: map[string]RoundTripCounts{}}
+		report := &RoundTripReport{
+			RoundTripMs: bench.ComputeRatio(info.RoundTrip, time.Millisecond), Actions: map[string]RoundTripCounts{},
+		}
 		for index, action := range sampledActions {
 			active, activeErr := s.countRoundTrips(action.run, 2*index+1, 0)
 			idle, idleErr := s.countRoundTrips(action.run, 2*index+2, sampleIdleTime)
@@ -145,21 +147,23 @@ func (s *session) getSampleKey(round, mountIndex int) string {
 // prepareSamples leaves each claim listed and each document in the gateways' caches.
 func (s *session) prepareSamples() error {
 	mountCount := len(s.info.Mounts)
-	err := bench.RunParallel(s.ctx, "preparing documents", bulkWorkerCount, (2*len(sampledActions)+1)*mountCount, func(_, index int) error {
-		key := s.getSampleKey(index/mountCount, index%mountCount)
-		if err := s.putDocument(key, 0, sampleDocumentBytes); err != nil {
-			return err
-		}
-		document := sample{s, s.getPath(0, key)}
-		return s.waitForConvergence(func() error { return errors.Join(document.checkListing(), document.checkContent()) })
-	})
+	err := bench.RunParallel(s.ctx, "preparing documents", bulkWorkerCount, (2*len(sampledActions)+1)*mountCount,
+		func(_, index int) error {
+			key := s.getSampleKey(index/mountCount, index%mountCount)
+			if err := s.putDocument(key, 0, sampleDocumentBytes); err != nil {
+				return err
+			}
+			document := sample{s, s.getPath(0, key)}
+			return s.waitForConvergence(func() error { return errors.Join(document.checkListing(), document.checkContent()) })
+		})
 	return errors.Join(err, clock.Sleep(s.ctx, sampleSettleTime))
 }
 
 func (s *session) countRoundTrips(run func(sample) error, round int, idleTime time.Duration) (float64, error) {
 	latencies := make([]time.Duration, len(s.info.Mounts)-1)
 	err := s.runOnSampleHosts(func(mountIndex int) error {
-		if err := errors.Join(sample{s, s.getPath(mountIndex, s.getSampleKey(0, mountIndex))}.checkSize(), clock.Sleep(s.ctx, idleTime)); err != nil {
+		if err := errors.Join(sample{s, s.getPath(mountIndex, s.getSampleKey(0, mountIndex))}.checkSize(),
+			clock.Sleep(s.ctx, idleTime)); err != nil {
 			return err
 		}
 		start := time.Now()

@@ -33,7 +33,9 @@ type session struct {
 	directory string
 }
 
-func runSession[R any](ctx context.Context, info *devcluster.Info, name string, run func(*session) (*R, error)) (*R, error) {
+func runSession[R any](
+	ctx context.Context, info *devcluster.Info, name string, run func(*session) (*R, error),
+) (*R, error) {
 	if len(info.Mounts) < 2 {
 		return nil, fmt.Errorf("the cluster has %d mounts, expected at least 2", len(info.Mounts))
 	}
@@ -106,7 +108,9 @@ func setStoreFaults(ctx context.Context, info *devcluster.Info, modify func(*con
 		return err
 	}
 	modify(&faults)
-	return bench.WaitUntil(ctx, time.Now().Add(10*time.Second), func() error { return info.StoreAdmin().SetFaults(ctx, faults) })
+	return bench.WaitUntil(ctx, time.Now().Add(10*time.Second), func() error {
+		return info.StoreAdmin().SetFaults(ctx, faults)
+	})
 }
 
 // clearStoreFaults also works after ctx has ended, so that an interrupted run leaves no fault behind.

@@ -20,7 +20,10 @@ func startCluster(t *testing.T) *devcluster.Info {
 }
 
 func TestClaimsSurviveLossOfGatewayAndStoreNode(t *testing.T) {
-	config := claims.Config{Cluster: startCluster(t), FileLoad: 0.005, ObjectLoad: 0.005, Duration: 9 * time.Second, DocumentCount: 10_000, SizeDivisor: 64, IntakeShare: 0.1}
+	config := claims.Config{
+		Cluster: startCluster(t), FileLoad: 0.005, ObjectLoad: 0.005, Duration: 9 * time.Second, DocumentCount: 10_000,
+		SizeDivisor: 64, IntakeShare: 0.1,
+	}
 	report, err := RunFailover(t.Context(), config, Failover{Fault: "kill", KillStore: true})
 	require.NoError(t, err)
 	require.NoError(t, report.Err(), "seed %d", report.Seed)
@@ -44,7 +47,9 @@ func TestThroughputBenchmarksGetCorrectAnswers(t *testing.T) {
 	require.NoError(t, err)
 	_, err = RunSmallEdit(ctx, info, []uint{16})
 	require.NoError(t, err)
-	_, err = files.RunSmall(ctx, files.SmallConfig{Mounts: info.GetMountPaths(), WorkerCount: 4, FileCount: 50, FileSize: 16 << 10})
+	_, err = files.RunSmall(ctx, files.SmallConfig{
+		Mounts: info.GetMountPaths(), WorkerCount: 4, FileCount: 50, FileSize: 16 << 10,
+	})
 	require.NoError(t, err)
 	_, err = files.RunLarge(ctx, info.GetMountPaths(), 16<<20)
 	require.NoError(t, err)
@@ -54,7 +59,8 @@ func TestThroughputBenchmarksGetCorrectAnswers(t *testing.T) {
 
 func TestNoActionIsFasterThanTheInjectedRoundTrip(t *testing.T) {
 	t.Parallel()
-	report, err := RunRoundTrips(t.Context(), &devclustertest.Start(t, devcluster.Config{Hosts: 3, Stores: 1, RoundTrip: 5 * time.Millisecond}).Info)
+	report, err := RunRoundTrips(t.Context(),
+		&devclustertest.Start(t, devcluster.Config{Hosts: 3, Stores: 1, RoundTrip: 5 * time.Millisecond}).Info)
 	require.NoError(t, err)
 	require.Len(t, report.Actions, len(sampledActions)+1)
 	for name, counts := range report.Actions {

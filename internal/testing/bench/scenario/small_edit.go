@@ -40,7 +40,9 @@ func RunSmallEdit(ctx context.Context, info *devcluster.Info, sizesMiB []uint) (
 func (s *session) measureEdit(key string, file files.LargeFile) (cost EditCost, err error) {
 	editedIndex, editedHeader := file.BlockCount/2, s.getHeader(0)
 	waitForExport := func(expected simdata.Header) error {
-		return bench.WaitUntil(s.ctx, time.Now().Add(bulkTimeout), func() error { return s.checkObjectBlock(key, editedIndex, expected) })
+		return bench.WaitUntil(s.ctx, time.Now().Add(bulkTimeout), func() error {
+			return s.checkObjectBlock(key, editedIndex, expected)
+		})
 	}
 	if err := file.WriteFile(s.ctx, s.getPath(0, key)); err != nil {
 		return cost, err
@@ -51,7 +53,9 @@ func (s *session) measureEdit(key string, file files.LargeFile) (cost EditCost, 
 	edit := bench.EditDocument(simdata.NewDocument(file.GetHeader(editedIndex), files.BlockSize), editedHeader)
 	measured, err := s.measureThroughput(1, func() error {
 		start := time.Now()
-		err := bench.WithFile(s.getPath(1, key), os.O_WRONLY, func(file bench.File) error { return file.Save(edit, int64(editedIndex)*files.BlockSize) })
+		err := bench.WithFile(s.getPath(1, key), os.O_WRONLY, func(file bench.File) error {
+			return file.Save(edit, int64(editedIndex)*files.BlockSize)
+		})
 		if err != nil {
 			return err
 		}

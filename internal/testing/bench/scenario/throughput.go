@@ -32,7 +32,9 @@ func (s *session) measureThroughput(fileCount int, work func() error) (*Throughp
 	countRequests, meter, start := bench.StartRequestMeter(s.ctx, s.info), bench.StartUsageMeter(s.info), time.Now()
 	err := work()
 	seconds := getSecondsSince(start)
-	return &ThroughputReport{fileCount, seconds, bench.ComputeRatio(fileCount, seconds), countRequests(), meter.ReadUsage()}, err
+	return &ThroughputReport{
+		fileCount, seconds, bench.ComputeRatio(fileCount, seconds), countRequests(), meter.ReadUsage(),
+	}, err
 }
 
 // fileGrid spreads consecutive files over all of its directories, filesPerDirectory in each.
@@ -43,17 +45,19 @@ type fileGrid struct {
 
 func (s *session) createFileGrid(fileCount int) (fileGrid, error) {
 	if fileCount < 1 || fileCount%filesPerDirectory != 0 {
-		return fileGrid{}, fmt.Errorf("the file count is %d, expected a positive multiple of %d", fileCount, filesPerDirectory)
+		return fileGrid{}, fmt.Errorf("the file count is %d, expected a positive multiple of %d", fileCount,
+			filesPerDirectory)
 	}
 	grid := fileGrid{s, fileCount / filesPerDirectory, fileCount}
-	return grid, bench.RunParallel(s.ctx, "creating directories", len(s.info.Mounts), grid.directoryCount, func(worker, index int) error {
-		path := s.getPath(worker, grid.getDirectory(index))
-		if err := os.MkdirAll(path, 0o755); err != nil {
+	return grid, bench.RunParallel(s.ctx, "creating directories", len(s.info.Mounts), grid.directoryCount,
+		func(worker, index int) error {
+			path := s.getPath(worker, grid.getDirectory(index))
+			if err := os.MkdirAll(path, 0o755); err != nil {
+				return err
+			}
+			_, err := bench.ListDirectory(path)
 			return err
-		}
-		_, err := bench.ListDirectory(path)
-		return err
-	})
+		})
 }
 
 func (g fileGrid) getDirectory(index int) string {
@@ -92,7 +96,9 @@ func RunImportBacklog(ctx context.Context, info *devcluster.Info, fileCount int)
 		if err == nil {
 			err = setStoreFaults(ctx, info, func(faults *control.Faults) {
 				// Failed listings keep the repair scan from importing the keys ahead of the measurement.
-				faults.Rules = []control.Rule{{Action: control.Throttle, Operations: []string{"ListObjectsV2", "ListObjectVersions"}}}
+				faults.Rules = []control.Rule{
+					{Action: control.Throttle, Operations: []string{"ListObjectsV2", "ListObjectVersions"}},
+				}
 				faults.Feed.Stalled = true
 			})
 		}
@@ -106,9 +112,10 @@ func RunImportBacklog(ctx context.Context, info *devcluster.Info, fileCount int)
 			if err := errors.Join(uploadErr, clearStoreFaults(ctx, info)); err != nil {
 				return err
 			}
-			return errors.Join(s.waitForEmptyQueue(), grid.waitForFullDirectories(func(worker int, directory string) ([]string, error) {
-				return bench.ListDirectory(s.getPath(worker, directory))
-			}))
+			return errors.Join(s.waitForEmptyQueue(),
+				grid.waitForFullDirectories(func(worker int, directory string) ([]string, error) {
+					return bench.ListDirectory(s.getPath(worker, directory))
+				}))
 		})
 		if err != nil {
 			return nil, err
@@ -138,12 +145,15 @@ func RunExport(ctx context.Context, info *devcluster.Info, fileCount int) (*Thro
 		}
 		report, err := s.measureThroughput(fileCount, func() error {
 			err := bench.RunParallel(ctx, "saving", bulkWorkerCount, fileCount, func(_, index int) error {
-				return bench.CreateFile(s.getPath(index%grid.directoryCount, grid.getKey(index)), s.generateDocument(index, smallFileSize))
+				return bench.CreateFile(s.getPath(index%grid.directoryCount, grid.getKey(index)),
+					s.generateDocument(index, smallFileSize))
 			})
 			if err != nil {
 				return err
 			}
-			return grid.waitForFullDirectories(func(_ int, directory string) ([]string, error) { return s.objects.ListKeys(ctx, directory+"/") })
+			return grid.waitForFullDirectories(func(_ int, directory string) ([]string, error) {
+				return s.objects.ListKeys(ctx, directory+"/")
+			})
 		})
 		if err != nil {
 			return nil, err

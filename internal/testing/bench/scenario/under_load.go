@@ -31,7 +31,9 @@ type BadFeedReport struct {
 // reordered and 0.1% lost. For the first outage of the run the feed delivers nothing.
 func RunBadFeed(ctx context.Context, config claims.Config, maxDelay, outage time.Duration) (*BadFeedReport, error) {
 	if maxDelay < 0 || outage < 0 || outage >= config.Duration {
-		return nil, fmt.Errorf("the delay %v and the outage %v must not be negative, and the outage must be shorter than the duration %v", maxDelay, outage, config.Duration)
+		return nil,
+			fmt.Errorf("the delay %v and the outage %v must not be negative, "+
+				"and the outage must be shorter than the duration %v", maxDelay, outage, config.Duration)
 	}
 	setFeed := func(isStalled bool) error {
 		return setStoreFaults(ctx, config.Cluster, func(faults *control.Faults) {
@@ -54,8 +56,11 @@ func RunBadFeed(ctx context.Context, config claims.Config, maxDelay, outage time
 		report.MaxQueuedEvents = max(report.MaxQueuedEvents, second.QueuedEvents)
 	}
 	if outage > 0 {
-		normalLength := int64((report.PutRate + report.SaveRate) * float64(config.GeneratorCount) * (maxDelay + time.Second).Seconds())
-		report.DrainSeconds = slices.IndexFunc(results.Timeline[outage/time.Second:], func(second claims.Second) bool { return second.QueuedEvents <= normalLength })
+		normalLength := int64(
+			(report.PutRate + report.SaveRate) * float64(config.GeneratorCount) * (maxDelay + time.Second).Seconds())
+		report.DrainSeconds = slices.IndexFunc(results.Timeline[outage/time.Second:], func(second claims.Second) bool {
+			return second.QueuedEvents <= normalLength
+		})
 	}
 	return report, nil
 }

@@ -62,8 +62,10 @@ type runner struct {
 
 // Run measures each kind of request in turn, and fails at the first wrong answer.
 func Run(ctx context.Context, info *devcluster.Info, config Config) (*Report, error) {
-	if config.ObjectCount < 0 || config.ObjectCount%deleteBatchSize != 0 || config.LargeSizeMiB < 0 || config.LargeSizeMiB<<20%partSize != 0 {
-		return nil, fmt.Errorf("--objects is %d and --large-mib is %d, expected multiples of %d and %d", config.ObjectCount, config.LargeSizeMiB, deleteBatchSize, partSize>>20)
+	if config.ObjectCount < 0 || config.ObjectCount%deleteBatchSize != 0 || config.LargeSizeMiB < 0 ||
+		config.LargeSizeMiB<<20%partSize != 0 {
+		return nil, fmt.Errorf("--objects is %d and --large-mib is %d, expected multiples of %d and %d", config.ObjectCount,
+			config.LargeSizeMiB, deleteBatchSize, partSize>>20)
 	}
 	if config.SizeDivisor < 1 {
 		return nil, fmt.Errorf("--size-divisor is %d, expected at least 1", config.SizeDivisor)
@@ -73,7 +75,10 @@ func Run(ctx context.Context, info *devcluster.Info, config Config) (*Report, er
 		return nil, err
 	}
 	defer client.Close()
-	r := &runner{Config: config, ctx: ctx, info: info, client: client, prefix: fmt.Sprintf("store-%08x/", rand.Uint32()), report: Report{Phases: map[string]Phase{}}}
+	r := &runner{
+		Config: config, ctx: ctx, info: info, client: client, prefix: fmt.Sprintf("store-%08x/", rand.Uint32()),
+		report: Report{Phases: map[string]Phase{}},
+	}
 	if config.ObjectCount > 0 {
 		r.measureObjects()
 		r.measureListings()
@@ -109,7 +114,9 @@ func (r *runner) measurePhase(name string, taskCount, unitsPerTask int, task fun
 		r.err = fmt.Errorf("%s: %w", name, err)
 	}
 	seconds, usage, units := time.Since(start).Seconds(), meter.ReadUsage(), float64(taskCount*unitsPerTask)
-	r.report.Phases[name] = Phase{bench.ComputeRatio(units, seconds), bench.ComputeRatio(usage.CPUSeconds["store"]*1e6, units), latencies.Summarize()}
+	r.report.Phases[name] = Phase{
+		bench.ComputeRatio(units, seconds), bench.ComputeRatio(usage.CPUSeconds["store"]*1e6, units), latencies.Summarize(),
+	}
 	r.report.PeakResidentMiB = usage.PeakResidentMiB["store"]
 }
 
@@ -197,7 +204,9 @@ func (r *runner) measureMove() {
 			deletions = append(deletions, bucket.Deletion{Key: ref.Key, ETag: ref.ETag})
 		}
 		results, err := r.client.DeleteObjects(r.ctx, deletions, 0)
-		if index := slices.IndexFunc(results, func(result bucket.DeleteResult) bool { return result.Err != nil }); index >= 0 {
+		if index := slices.IndexFunc(results, func(result bucket.DeleteResult) bool {
+			return result.Err != nil
+		}); index >= 0 {
 			return results[index].Err
 		}
 		return err
@@ -214,7 +223,8 @@ func (r *runner) measureLargeObject() error {
 	}
 	parts := make([]bucket.Part, r.LargeSizeMiB<<20/partSize)
 	r.measurePhase("large_write_mib", len(parts), partSize>>20, func(index int) (err error) {
-		parts[index], err = upload.PutPart(r.ctx, index+1, simdata.NewDocument(simdata.Header{Sequence: uint64(index)}, partSize))
+		parts[index], err = upload.PutPart(r.ctx, index+1,
+			simdata.NewDocument(simdata.Header{Sequence: uint64(index)}, partSize))
 		return err
 	})
 	if r.err != nil {

@@ -55,7 +55,8 @@ func BuildBinary(t testing.TB, buildFlags ...string) string {
 	key := fmt.Sprintf("%q", buildFlags)
 	if binaryByFlags[key] == "" {
 		path := filepath.Join(rootDirectory, fmt.Sprint("build-", len(binaryByFlags)), "duplexfs")
-		args := slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, buildFlags, []string{"duplexfs.dev/duplexfs/cmd/duplexfs"})
+		args := slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, buildFlags,
+			[]string{"duplexfs.dev/duplexfs/cmd/duplexfs"})
 		output, err := exec.Command("go", args...).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 		binaryByFlags[key] = path

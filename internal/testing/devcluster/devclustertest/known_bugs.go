@@ -7,7 +7,8 @@ import "testing"
 func ExpectViolation(t testing.TB, caseID string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatalf("known bug %s did not show: if it is fixed, assert the correct behaviour and remove it from the known issues in README.md", caseID)
+		t.Fatalf("known bug %s did not show: if it is fixed, "+
+			"assert the correct behaviour and remove it from the known issues in README.md", caseID)
 	}
 	LogViolation(t, caseID, violation)
 }

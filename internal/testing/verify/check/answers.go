@@ -11,7 +11,8 @@ func (c *checker) checkInspections() {
 			continue
 		}
 		if c.countCheck(MonotonicReads); inspection.Actual != inspection.Expected {
-			c.reportViolation(MonotonicReads, listOperations(inspection), "%s of %s: %s, expected %s", inspection.Method, inspection.Path, inspection.Actual, inspection.Expected)
+			c.reportViolation(MonotonicReads, listOperations(inspection), "%s of %s: %s, expected %s", inspection.Method,
+				inspection.Path, inspection.Actual, inspection.Expected)
 		}
 	}
 }
@@ -21,12 +22,15 @@ func (c *checker) checkInspections() {
 func (c *checker) checkErrors() {
 	for _, operation := range c.Operations {
 		switch {
-		case operation.Side != history.File || operation.IsAcknowledged() && !operation.HasMappingFailed || operation.IsKilled || operation.IsHostLockless:
+		case operation.Side != history.File || operation.IsAcknowledged() && !operation.HasMappingFailed ||
+			operation.IsKilled || operation.IsHostLockless:
 		case operation.IsErrorDefinite:
-			c.reportViolation(MonotonicReads, listOperations(operation), "a call on %s returned an errno that no client's change explains", operation.Path)
+			c.reportViolation(MonotonicReads, listOperations(operation),
+				"a call on %s returned an errno that no client's change explains", operation.Path)
 		case operation.Return-operation.Call < c.MountTimeout &&
 			!c.canFaultFail(operation) && !c.canBeLostEdit(operation):
-			c.reportViolation(Availability, listOperations(operation), "a call on %s failed without a fault that explains it", operation.Path)
+			c.reportViolation(Availability, listOperations(operation), "a call on %s failed without a fault that explains it",
+				operation.Path)
 		}
 	}
 }

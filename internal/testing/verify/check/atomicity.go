@@ -21,7 +21,8 @@ func (c *checker) checkAtomicity() {
 	for key, versions := range c.Final.Versions {
 		for index, version := range versions {
 			defect := c.findContentDefect(key, version.Content)
-			if defect == "" && !version.IsDeleteMarker && len(version.Content.Writes) == 0 && !strings.HasSuffix(key, "/") && !canLackRows(key, index) {
+			if defect == "" && !version.IsDeleteMarker && len(version.Content.Writes) == 0 && !strings.HasSuffix(key, "/") &&
+				!canLackRows(key, index) {
 				defect = "the object is empty, and no client saved an empty file"
 			}
 			if defect != "" {
@@ -44,7 +45,8 @@ func (c *checker) findReadDefect(document *document, read *history.Operation) st
 	isUnsavedDataVisible := func(write *history.Operation) bool {
 		isGrowing := write.CreatesInPlace() || (write.Method == history.AppendRecord && read.Value != history.Empty)
 		isShown := read.Value == history.Empty || read.GetHost() == write.GetHost() || write.Method == history.AppendRecord
-		return isGrowing && isShown && read.Side == history.File && write.Call < read.Return && read.Call < write.GetCompletion()
+		return isGrowing && isShown && read.Side == history.File && write.Call < read.Return &&
+			read.Call < write.GetCompletion()
 	}
 	isIncomplete := read.Value == history.Empty || read.Content.IsTruncated
 	if isIncomplete && slices.ContainsFunc(document.mutations, isUnsavedDataVisible) {
@@ -58,7 +60,8 @@ func (c *checker) findReadDefect(document *document, read *history.Operation) st
 		if write != nil && write.Document != read.Document {
 			return fmt.Sprintf("write %d belongs to %s", id, write.Path)
 		}
-		if write != nil && (!write.CreatesInPlace() || read.GetHost() != write.GetHost()) && write.Method != history.AppendRecord && read.Return < write.SaveCall {
+		if write != nil && (!write.CreatesInPlace() || read.GetHost() != write.GetHost()) &&
+			write.Method != history.AppendRecord && read.Return < write.SaveCall {
 			return fmt.Sprintf("write %d was visible before its save began at %.4f", id, write.SaveCall.Seconds())
 		}
 	}

@@ -31,7 +31,9 @@ const (
 )
 
 // Promises lists every Promise.
-var Promises = []Promise{Durability, Atomicity, Convergence, MonotonicReads, MutualExclusion, ConflictRule, PartitionSafety, Availability}
+var Promises = []Promise{
+	Durability, Atomicity, Convergence, MonotonicReads, MutualExclusion, ConflictRule, PartitionSafety, Availability,
+}
 
 // Violation is a broken promise with the shortest part of the history that shows it.
 type Violation struct {
@@ -216,7 +218,9 @@ func (c *checker) countCheck(promise Promise) { c.result.CheckCounts[promise]++ 
 
 func (c *checker) reportViolation(promise Promise, evidence []*history.Operation, format string, arguments ...any) {
 	evidence = slices.Compact(slices.SortedFunc(slices.Values(evidence), history.CompareCalls))
-	c.result.Violations = append(c.result.Violations, Violation{Promise: promise, Message: fmt.Sprintf(format, arguments...), Operations: evidence})
+	c.result.Violations = append(c.result.Violations, Violation{
+		Promise: promise, Message: fmt.Sprintf(format, arguments...), Operations: evidence,
+	})
 }
 
 func listOperations(operations ...*history.Operation) []*history.Operation { return operations }
@@ -240,5 +244,6 @@ func IsConflictCopy(filePath string) bool {
 
 func isConflictCopyOf(copyPath, originalPath string) bool {
 	extension := path.Ext(originalPath)
-	return strings.HasPrefix(copyPath, strings.TrimSuffix(originalPath, extension)+conflictInfix) && path.Ext(copyPath) == extension
+	return strings.HasPrefix(copyPath, strings.TrimSuffix(originalPath, extension)+conflictInfix) &&
+		path.Ext(copyPath) == extension
 }

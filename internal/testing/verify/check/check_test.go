@@ -26,7 +26,10 @@ func newBuilder(path string) *builder {
 }
 
 func (b *builder) addOperation(side history.Side, kind history.Kind, method history.Method) *history.Operation {
-	operation := &history.Operation{Side: side, Kind: kind, Method: method, Document: b.document, Path: b.path, Call: b.now + 1, Return: b.now + time.Second}
+	operation := &history.Operation{
+		Side: side, Kind: kind, Method: method, Document: b.document, Path: b.path, Call: b.now + 1,
+		Return: b.now + time.Second,
+	}
 	if side == history.File && method != "" {
 		operation.Acquired, operation.SaveCall = b.now+2, b.now+3
 	}
@@ -57,7 +60,9 @@ func (b *builder) addRead(side history.Side, value payload.WriteID) *history.Ope
 
 func (b *builder) addVersion(key string, writes ...payload.WriteID) string {
 	id := fmt.Sprint("v", len(b.Final.Versions[key]))
-	b.Final.Versions[key] = append(b.Final.Versions[key], history.Version{ID: id, Content: payload.Content{Writes: writes}})
+	b.Final.Versions[key] = append(b.Final.Versions[key], history.Version{
+		ID: id, Content: payload.Content{Writes: writes},
+	})
 	return id
 }
 
@@ -235,7 +240,9 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 		{"own host unlinks unsaved writes", racePath, Durability, func(b *builder) {
 			b.addSaveAfterUnlink("h0/remover")
 		}},
-		{"another host unlinks unsaved writes", racePath, Durability, func(b *builder) { b.addSaveAfterUnlink("h1/remover") }},
+		{"another host unlinks unsaved writes", racePath, Durability, func(b *builder) {
+			b.addSaveAfterUnlink("h1/remover")
+		}},
 		{"killed writer leaves a conflict copy", racePath, "", func(b *builder) {
 			b.addKilledWrite()
 			b.addVersion(copyPath, 2)
@@ -270,7 +277,9 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 		}},
 		{"pause fails a call on its host", racePath, "", func(b *builder) { b.addFailure("host-pause", "h1,h0") }},
 		{"pause fails a call on another host", racePath, Availability, func(b *builder) { b.addFailure("host-pause", "h1") }},
-		{"store fault fails a call before its timeout", racePath, Availability, func(b *builder) { b.addFailure("store-kill", "") }},
+		{"store fault fails a call before its timeout", racePath, Availability, func(b *builder) {
+			b.addFailure("store-kill", "")
+		}},
 		{"idle client finds its mount killed long ago", racePath, "", func(b *builder) {
 			b.now = time.Minute
 			b.addFailure("host-kill", "h0").IsDisconnected = true
@@ -287,7 +296,9 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.addFailure("host-pause", "h0").OpenCall = time.Millisecond
 			b.Faults[0].End = time.Second
 		}},
-		{"fault causes ENOENT", racePath, MonotonicReads, func(b *builder) { b.addFailure("host-pause", "h0").IsErrorDefinite = true }},
+		{"fault causes ENOENT", racePath, MonotonicReads, func(b *builder) {
+			b.addFailure("host-pause", "h0").IsErrorDefinite = true
+		}},
 		{"lost rename", racePath, Durability, func(b *builder) { b.addSave(history.Replace, 1, 0) }},
 		{"lost save", racePath, Durability, func(b *builder) { b.addSave(history.Create, 1, 0) }},
 		{"failed save without effect", racePath, "", func(b *builder) { b.addSave(history.Create, 1, 0).Error = "EIO" }},
@@ -319,7 +330,9 @@ func TestEachDefectViolatesItsPromise(t *testing.T) {
 			b.now = outageLimit
 			b.addSave(history.Create, 1, 0)
 			b.addVersion(b.path, 1)
-			b.Faults = []history.Fault{{Name: "store-kill", Start: -time.Second, End: time.Second}, {Name: history.BucketOutage, End: time.Minute}}
+			b.Faults = []history.Fault{
+				{Name: "store-kill", Start: -time.Second, End: time.Second}, {Name: history.BucketOutage, End: time.Minute},
+			}
 		}},
 		{"open misses the last save", "register/f.dat", MonotonicReads, func(b *builder) {
 			b.addSave(history.Create, 1, 0)
@@ -390,7 +403,8 @@ func TestOnlyFailingGatewayExplainsCopyOfTemporaryFileWithoutRace(t *testing.T) 
 		age               time.Duration
 		expectedCount     int
 	}{
-		{"gateway-kill", "h1/reader", 0, 1}, {"gateway-kill", "h0/reader", 0, 0}, {"gateway-kill", "h1/reader", orderingMargin, 0},
+		{"gateway-kill", "h1/reader", 0, 1}, {"gateway-kill", "h0/reader", 0, 0},
+		{"gateway-kill", "h1/reader", orderingMargin, 0},
 		{"gateway-clock-jump", "h1/reader", 0, 0}, {"host-partition", "h1/reader", 0, 0},
 	} {
 		b := newBuilder("race/d/f.dat")

@@ -29,18 +29,24 @@ func (c *checker) checkConflictCopies() {
 			(!hasRace(document, loser) || c.hasOnlyLateUploads(document, loser))
 		isNeedlessUpload := loser.Side == history.Object && !c.canOverlapExport(loser) && !canLoseToSave(document, loser)
 		switch {
-		case document.workload == history.Locked || document.workload == history.Ranges || document.workload == history.Database:
-			c.reportViolation(MutualExclusion, listOperations(loser), "conflict copy %s exists, although every writer held an exclusive lock", key)
-		case (isNeedlessSave || isNeedlessUpload) && c.countCopies(document, loser) == 1 && c.isOrderUndecidable(document, loser):
+		case document.workload == history.Locked || document.workload == history.Ranges ||
+			document.workload == history.Database:
+			c.reportViolation(MutualExclusion, listOperations(loser),
+				"conflict copy %s exists, although every writer held an exclusive lock", key)
+		case (isNeedlessSave || isNeedlessUpload) && c.countCopies(document, loser) == 1 &&
+			c.isOrderUndecidable(document, loser):
 			c.result.UndecidableRaces++
 		case !document.workload.HasObjectWriters() || isNeedlessSave:
-			c.reportViolation(ConflictRule, evidence, "conflict copy %s exists, although write %d raced with no other", key, loser.Value)
+			c.reportViolation(ConflictRule, evidence, "conflict copy %s exists, although write %d raced with no other",
+				key, loser.Value)
 		case document.workload == history.Tree:
 			// A rename makes the content of a PUT a file-side write to the new key, so either can lose.
 		case c.countCopies(document, loser) > 1:
-			c.reportViolation(ConflictRule, evidence, "write %d is kept more than once: %v", loser.Value, c.finalPaths[loser.Value])
+			c.reportViolation(ConflictRule, evidence, "write %d is kept more than once: %v", loser.Value,
+				c.finalPaths[loser.Value])
 		case isNeedlessUpload:
-			c.reportViolation(ConflictRule, evidence, "the bucket must win, but object write %d became conflict copy %s", loser.Value, key)
+			c.reportViolation(ConflictRule, evidence, "the bucket must win, but object write %d became conflict copy %s",
+				loser.Value, key)
 		}
 	}
 }
@@ -48,7 +54,9 @@ func (c *checker) checkConflictCopies() {
 // countCopies returns the number of final paths of write, without the backups that programs made.
 func (c *checker) countCopies(document *document, write *history.Operation) (count int) {
 	for _, path := range c.finalPaths[write.Value] {
-		if !slices.ContainsFunc(document.mutations, func(save *history.Operation) bool { return isAbandonedBackup(path, save) }) {
+		if !slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
+			return isAbandonedBackup(path, save)
+		}) {
 			count++
 		}
 	}
@@ -85,7 +93,8 @@ func (c *checker) isOrderUndecidable(document *document, loser *history.Operatio
 				return read.Side == history.File && read.Value == upload.Value &&
 					(read.Return < save.Call-orderingMargin || read.Return < save.Call && read.GetHost() == save.GetHost())
 			}
-			if upload.Side == history.Object && upload.Kind == history.Write && (loser == save || loser == upload) && !slices.ContainsFunc(document.reads, provesOrder) {
+			if upload.Side == history.Object && upload.Kind == history.Write && (loser == save || loser == upload) &&
+				!slices.ContainsFunc(document.reads, provesOrder) {
 				return true
 			}
 		}

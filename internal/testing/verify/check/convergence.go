@@ -95,7 +95,8 @@ func (c *checker) hasFaultBetween(start, end time.Duration) bool {
 // can make one reach the mount's timeout. An earlier failure needs the end of the mount or of a lock's
 // lease, or a full disk.
 func (c *checker) canFaultFail(operation *history.Operation) bool {
-	hasReachedTimeout, start := operation.Return-operation.Call >= c.MountTimeout, cmp.Or(operation.OpenCall, operation.Call)-leaseDuration
+	hasReachedTimeout := operation.Return-operation.Call >= c.MountTimeout
+	start := cmp.Or(operation.OpenCall, operation.Call) - leaseDuration
 	if operation.HasOldHandles && !operation.IsHostLockless {
 		start = 0
 	}
@@ -119,7 +120,8 @@ func (c *checker) canFaultFail(operation *history.Operation) bool {
 // hasAttachedSince reports whether the client of operation had already used a mount that served after start.
 func (c *checker) hasAttachedSince(operation *history.Operation, start time.Duration) bool {
 	return !operation.HasOldHandles && slices.ContainsFunc(c.Operations, func(other *history.Operation) bool {
-		return other.Client == operation.Client && other.IsAcknowledged() && other.Call > start && other.Return < operation.Call
+		return other.Client == operation.Client && other.IsAcknowledged() && other.Call > start &&
+			other.Return < operation.Call
 	})
 }
 
@@ -133,7 +135,8 @@ func (c *checker) checkBucketOutages() {
 		for _, write := range c.Operations {
 			if write.Kind == history.Write && write.Side == history.File &&
 				max(write.Call, write.SaveCall) > fault.Start+outageLimit && write.GetCompletion() < fault.End {
-				c.reportViolation(PartitionSafety, listOperations(write), "a save was accepted %s after all gateways lost the bucket",
+				c.reportViolation(PartitionSafety, listOperations(write),
+					"a save was accepted %s after all gateways lost the bucket",
 					(max(write.Call, write.SaveCall) - fault.Start).Round(time.Millisecond))
 				break
 			}

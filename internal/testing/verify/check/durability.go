@@ -26,7 +26,9 @@ func (c *checker) checkAcknowledgedWrites(document *document) {
 		}
 		neighbors := document.mutations[max(0, index-evidenceLimit/2):min(len(document.mutations), index+evidenceLimit/2+1)]
 		promise := Durability
-		if slices.ContainsFunc(neighbors, func(other *history.Operation) bool { return other.Side != write.Side && other.Return > write.Call }) {
+		if slices.ContainsFunc(neighbors, func(other *history.Operation) bool {
+			return other.Side != write.Side && other.Return > write.Call
+		}) {
 			promise = ConflictRule
 		}
 		if isRetained {
@@ -47,7 +49,8 @@ func (c *checker) checkLocklessWrites() {
 			continue
 		}
 		if c.countCheck(Durability); !write.IsAcknowledged() {
-			c.reportViolation(Durability, listOperations(write), "write %d failed after a pause, although its host held no lock", write.Value)
+			c.reportViolation(Durability, listOperations(write),
+				"write %d failed after a pause, although its host held no lock", write.Value)
 		}
 	}
 }
@@ -110,7 +113,8 @@ func (c *checker) checkFinalPath(document *document) {
 			continue // It may have stayed under an earlier prefix.
 		}
 		if paths := c.finalPaths[write.Value]; write.Kind == history.Write && !slices.Equal(paths, expectedPaths) {
-			c.reportViolation(Convergence, append(evidence, write), "write %d ends at paths %v, expected %v", write.Value, paths, expectedPaths)
+			c.reportViolation(Convergence, append(evidence, write), "write %d ends at paths %v, expected %v", write.Value, paths,
+				expectedPaths)
 		}
 	}
 }

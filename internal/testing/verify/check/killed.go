@@ -27,7 +27,8 @@ func (c *checker) checkKilledWriters(document *document) {
 			continue
 		}
 		if c.countCheck(ConflictRule); !c.isInFinalState(document, write) {
-			c.reportViolation(ConflictRule, document.mutations, "the unfinished write %d of a killed process is in no conflict copy", write.Value)
+			c.reportViolation(ConflictRule, document.mutations,
+				"the unfinished write %d of a killed process is in no conflict copy", write.Value)
 		}
 	}
 }

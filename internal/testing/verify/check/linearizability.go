@@ -28,7 +28,8 @@ var registerModel = porcupine.Model{
 // write under a lock is a compare-and-swap from the value that its holder read, so a lost update
 // or an accepted write of an expired holder has no linearization.
 func (c *checker) checkLinearizability(document *document) {
-	if document.workload.HasObjectWriters() || document.workload == history.Append || document.workload == history.Database || len(document.mutations) == 0 {
+	if document.workload.HasObjectWriters() || document.workload == history.Append ||
+		document.workload == history.Database || len(document.mutations) == 0 {
 		return
 	}
 	reads := append(c.getFinalReads(document), document.reads...)
@@ -39,7 +40,8 @@ func (c *checker) checkLinearizability(document *document) {
 	// A failed write that nobody observed can be ordered last, so the search omits it.
 	operations := filterOperations(slices.Concat(document.mutations, reads), func(operation *history.Operation) bool {
 		return operation.Side == history.File &&
-			(operation.IsAcknowledged() || isRead[operation.Value] || findFirstIndex(c.positions[operation.Value], operation.Path) >= 0)
+			(operation.IsAcknowledged() || isRead[operation.Value] ||
+				findFirstIndex(c.positions[operation.Value], operation.Path) >= 0)
 	})
 	for index, operation := range operations {
 		if !operation.IsAcknowledged() && operation.Lock != nil {
@@ -50,7 +52,8 @@ func (c *checker) checkLinearizability(document *document) {
 	if document.workload == history.Register {
 		promise = MonotonicReads
 	}
-	c.searchLinearization(promise, "reads and writes of "+document.name, operations, registerModel, convertRegisterOperations)
+	c.searchLinearization(promise, "reads and writes of "+document.name, operations, registerModel,
+		convertRegisterOperations)
 }
 
 // limitToLockHandover takes a failed write that took effect, and returns a copy that must do so
@@ -63,9 +66,12 @@ func (c *checker) limitToLockHandover(document *document, write *history.Operati
 	if len(successors) == 0 {
 		return write
 	}
-	next := slices.MinFunc(successors, func(left, right *history.Operation) int { return cmp.Compare(left.Acquired, right.Acquired) })
+	next := slices.MinFunc(successors, func(left, right *history.Operation) int {
+		return cmp.Compare(left.Acquired, right.Acquired)
+	})
 	if next.Acquired < max(write.Call, write.SaveCall) {
-		c.reportViolation(MutualExclusion, listOperations(write.Lock, write, next), "write %d took effect, although its lock had passed on before its save", write.Value)
+		c.reportViolation(MutualExclusion, listOperations(write.Lock, write, next),
+			"write %d took effect, although its lock had passed on before its save", write.Value)
 		return write
 	}
 	limited := *write
@@ -170,7 +176,9 @@ func (c *checker) searchLinearization(promise Promise, subject string, operation
 }
 
 // minimizeOperations removes ever shorter ranges of operations for as long as the rest still fails.
-func minimizeOperations(operations []*history.Operation, isFailing func([]*history.Operation) bool) []*history.Operation {
+func minimizeOperations(
+	operations []*history.Operation, isFailing func([]*history.Operation) bool,
+) []*history.Operation {
 	for length := len(operations) / 2; length > 0; length /= 2 {
 		for start := 0; start < len(operations); {
 			remainder := slices.Concat(operations[:start], operations[min(start+length, len(operations)):])

@@ -67,7 +67,8 @@ func (c *checker) checkObservationOrder(document *document, observations []*obse
 				return
 			}
 			if earlier.isReadAfter(later) {
-				c.reportViolation(MonotonicReads, listOperations(later.write, earlier.write, earlier.first, earlier.last, later.first, later.last),
+				c.reportViolation(MonotonicReads,
+					listOperations(later.write, earlier.write, earlier.first, earlier.last, later.first, later.last),
 					"%s: writes %d and %d were each read after the other", document.name, earlier.write.Value, later.write.Value)
 				return
 			}

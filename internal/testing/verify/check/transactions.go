@@ -31,9 +31,11 @@ func (c *checker) checkTransactions(document *document) {
 		switch write := c.writes[id]; {
 		case write == nil: // checkAtomicity reports it.
 		case write.IsAcknowledged() && write.Base != previous:
-			c.reportViolation(MutualExclusion, listOperations(write), "row %d of %s follows row %d, which its transaction did not read", id, document.name, previous)
+			c.reportViolation(MutualExclusion, listOperations(write),
+				"row %d of %s follows row %d, which its transaction did not read", id, document.name, previous)
 		case lastToBegin != nil && isBeforeOnSameSide(write, lastToBegin):
-			c.reportViolation(MutualExclusion, listOperations(write, lastToBegin), "%s has row %d after row %d", document.name, id, lastToBegin.Value)
+			c.reportViolation(MutualExclusion, listOperations(write, lastToBegin), "%s has row %d after row %d", document.name,
+				id, lastToBegin.Value)
 		case lastToBegin == nil || lastToBegin.Call < write.Call:
 			lastToBegin = write
 		}

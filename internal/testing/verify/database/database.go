@@ -50,7 +50,8 @@ func (c Connection) InsertRow(id payload.WriteID) (previous payload.WriteID, err
 	}
 	_, err = transaction.Exec("CREATE TABLE IF NOT EXISTS writes (id INTEGER UNIQUE, previous INTEGER, body BLOB)")
 	if err == nil {
-		err = transaction.QueryRow("INSERT INTO writes VALUES (?, coalesce((SELECT id FROM writes ORDER BY rowid DESC LIMIT 1), 0), ?) RETURNING previous",
+		err = transaction.QueryRow("INSERT INTO writes VALUES (?, "+
+			"coalesce((SELECT id FROM writes ORDER BY rowid DESC LIMIT 1), 0), ?) RETURNING previous",
 			id, payload.Generate(id, bodySize)).Scan(&previous)
 	}
 	if err != nil {
@@ -108,7 +109,8 @@ func (c Connection) readChain() (writes []payload.WriteID, err error) {
 			return writes, err
 		}
 		if previous != expected || !slices.Equal(body, payload.Generate(id, bodySize)) {
-			return writes, fmt.Errorf("row %d follows row %d, but has the predecessor %d and the body %+v", id, expected, previous, payload.Decode(body))
+			return writes, fmt.Errorf("row %d follows row %d, but has the predecessor %d and the body %+v", id, expected,
+				previous, payload.Decode(body))
 		}
 		writes = append(writes, id)
 	}

@@ -70,7 +70,9 @@ type domainState struct {
 // NewInjector returns an injector that has not injected anything.
 func NewInjector(config Config) *Injector {
 	injector := &Injector{Config: config, domains: map[Domain]*domainState{}}
-	processes := map[Domain][]*devcluster.Process{Gateway: config.Cluster.Gateways, Store: config.Cluster.Stores, Host: config.Cluster.Hosts}
+	processes := map[Domain][]*devcluster.Process{
+		Gateway: config.Cluster.Gateways, Store: config.Cluster.Stores, Host: config.Cluster.Hosts,
+	}
 	for index, domain := range []Domain{Gateway, Store, Host, Bucket, Feed} {
 		state := &domainState{
 			random:      rand.New(rand.NewPCG(config.Seed, ^uint64(index))),
@@ -140,7 +142,8 @@ func (i *Injector) restartExitedProcesses(ctx context.Context, state *domainStat
 	for _, process := range exited {
 		if !state.isCorrupted[process] {
 			i.mutex.Lock()
-			i.crashes = append(i.crashes, fmt.Sprintf("%s exited without a fault that explains it:\n%s", process.Name, process.ReadLogTail(crashLogLines)))
+			i.crashes = append(i.crashes,
+				fmt.Sprintf("%s exited without a fault that explains it:\n%s", process.Name, process.ReadLogTail(crashLogLines)))
 			i.mutex.Unlock()
 		}
 	}
@@ -180,7 +183,8 @@ func (s *domainState) restartProcesses(ctx context.Context, processes []*devclus
 // unavailable for its whole timeout.
 func restartMount(ctx context.Context, mount *devcluster.Process) error {
 	for deadline := time.Now().Add(adminRetryTimeout); ; {
-		if err := mount.Restart(ctx); err == nil || time.Now().After(deadline) || clock.Sleep(ctx, adminRetryInterval) != nil {
+		if err := mount.Restart(ctx); err == nil || time.Now().After(deadline) ||
+			clock.Sleep(ctx, adminRetryInterval) != nil {
 			return err
 		}
 	}
@@ -199,7 +203,8 @@ type fault struct {
 
 // sleepBetween waits for a random number of seconds, or until the schedule ends.
 func (f *fault) sleepBetween(minimumSeconds, maximumSeconds int) {
-	_ = clock.Sleep(f.schedule, drawDuration(f.random, time.Duration(minimumSeconds)*time.Second, time.Duration(maximumSeconds)*time.Second))
+	_ = clock.Sleep(f.schedule,
+		drawDuration(f.random, time.Duration(minimumSeconds)*time.Second, time.Duration(maximumSeconds)*time.Second))
 }
 
 func (f *fault) setTargets(processes ...*devcluster.Process) []*devcluster.Process {
@@ -241,7 +246,9 @@ func (f *fault) limitToRestartable(targets ...*devcluster.Process) []*devcluster
 
 func shuffleProcesses(random *rand.Rand, processes []*devcluster.Process) []*devcluster.Process {
 	shuffled := slices.Clone(processes)
-	random.Shuffle(len(shuffled), func(left, right int) { shuffled[left], shuffled[right] = shuffled[right], shuffled[left] })
+	random.Shuffle(len(shuffled), func(left, right int) {
+		shuffled[left], shuffled[right] = shuffled[right], shuffled[left]
+	})
 	return shuffled
 }
 

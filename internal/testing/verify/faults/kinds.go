@@ -88,8 +88,8 @@ func ListNames() []string {
 
 // SelectKinds returns the kinds whose names match any of the glob patterns. The pattern "none"
 // matches nothing. A destroyed node never returns, so those kinds need their exact name, and
-// exclude the other kinds of their domain. The long kinds also need their exact name, because they would fill a short run.
-// So do the takeovers, which leaves each seed its earlier schedule.
+// exclude the other kinds of their domain. The long kinds also need their exact name, because they would fill a short
+// run. So do the takeovers, which leaves each seed its earlier schedule.
 func SelectKinds(patterns []string) ([]Kind, error) {
 	var selected []Kind
 	for _, pattern := range patterns {

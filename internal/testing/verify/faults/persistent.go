@@ -9,7 +9,8 @@ import (
 const (
 	// A persistent fault outlasts the limit of P3.
 	minPersistentSeconds, maxPersistentSeconds = 100, 120
-	// adaptationLimit is the part of a persistent fault that is recorded. The checker expects a healthy cluster for the rest.
+	// adaptationLimit is the part of a persistent fault that is recorded. The checker expects a healthy cluster for the
+	// rest.
 	adaptationLimit = 20 * time.Second
 )
 

@@ -120,7 +120,9 @@ func (f *fault) listPeers(targets []*devcluster.Process) []*devcluster.Process {
 	if targets[0].MountPath != "" {
 		return f.Cluster.Gateways
 	}
-	return slices.DeleteFunc(slices.Clone(f.processes), func(peer *devcluster.Process) bool { return slices.Contains(targets, peer) })
+	return slices.DeleteFunc(slices.Clone(f.processes), func(peer *devcluster.Process) bool {
+		return slices.Contains(targets, peer)
+	})
 }
 
 func partitionMinority(f *fault) error {

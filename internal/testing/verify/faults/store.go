@@ -91,7 +91,8 @@ func newGatewayRule(action control.Action, service control.Service, gateways []*
 func withBlockedService(service control.Service) func(*fault) error {
 	return func(f *fault) error {
 		gateways := shuffleProcesses(f.random, f.Cluster.Gateways)
-		return f.applyRules(newGatewayRule(control.Blackhole, service, f.setTargets(gateways[:1+f.random.IntN(len(gateways))]...)))
+		return f.applyRules(newGatewayRule(control.Blackhole, service,
+			f.setTargets(gateways[:1+f.random.IntN(len(gateways))]...)))
 	}
 }
 
@@ -102,7 +103,9 @@ func disconnectBucket(f *fault) error {
 	}
 	// Most store nodes have had the rule during that wait, which lasts as long as the faults of other domains.
 	if now := f.Recorder.Now(); now-f.record.Start > storeRejoinTime {
-		f.Recorder.RecordFault(history.Fault{Name: "bucket-partition", Target: joinNames(f.Cluster.Gateways), Start: f.record.Start, End: now})
+		f.Recorder.RecordFault(history.Fault{
+			Name: "bucket-partition", Target: joinNames(f.Cluster.Gateways), Start: f.record.Start, End: now,
+		})
 	}
 	f.record.Start = f.Recorder.Now()
 	f.sleepBetween(10, 14)

@@ -109,7 +109,9 @@ func (f *File) setLock(lock Lock, flockOperation int, rangeType int16) error {
 	case OFD:
 		call, blocking, nonBlocking = callFcntl, unix.F_OFD_SETLKW, unix.F_OFD_SETLK
 	}
-	input := request{Call: call, Flags: blocking, Lock: unix.Flock_t{Type: rangeType, Start: lock.Offset, Len: lock.Length}}
+	input := request{
+		Call: call, Flags: blocking, Lock: unix.Flock_t{Type: rangeType, Start: lock.Offset, Len: lock.Length},
+	}
 	if lock.IsNonBlocking {
 		input.Flags = nonBlocking
 	}

@@ -58,7 +58,8 @@ func (s *server) insertRows(path string, ids []payload.WriteID) []Transaction {
 				return err
 			})
 			if err != nil {
-				transaction.Error, transaction.IsBusy, transaction.IsCorrupt = err.Error(), database.LinkedDriver.IsBusy(err), isCorrupt
+				transaction.Error, transaction.IsBusy, transaction.IsCorrupt = err.Error(),
+					database.LinkedDriver.IsBusy(err), isCorrupt
 				thread.closeConnection()
 			}
 		}

@@ -212,7 +212,8 @@ func (o *Operation) GetCompletion() time.Duration {
 }
 
 func (o *Operation) String() string {
-	text := fmt.Sprintf("[%9.4f %9.4f] %s %s %s %s", o.Call.Seconds(), o.Return.Seconds(), o.Client, o.Side, o.Kind, o.Path)
+	text := fmt.Sprintf("[%9.4f %9.4f] %s %s %s %s", o.Call.Seconds(), o.Return.Seconds(), o.Client, o.Side,
+		o.Kind, o.Path)
 	appendField := func(isPresent bool, format string, value any) {
 		if isPresent {
 			text += " " + fmt.Sprintf(format, value)

@@ -89,7 +89,8 @@ func parseHeader(data []byte) (id WriteID, size, offset int) {
 	if len(data) < MinimumSize {
 		return 0, 0, 0
 	}
-	return WriteID(binary.BigEndian.Uint32(data)), int(binary.BigEndian.Uint32(data[4:])), int(binary.BigEndian.Uint32(data[8:]))
+	return WriteID(binary.BigEndian.Uint32(data)), int(binary.BigEndian.Uint32(data[4:])),
+		int(binary.BigEndian.Uint32(data[8:]))
 }
 
 func describeBlock(data []byte) string {

@@ -54,12 +54,15 @@ func (c *Client) PutObject(ctx context.Context, key string, body []byte, options
 
 // PutMultipart uploads body as one part, and calls beforeCompletion before it completes the upload.
 func (c *Client) PutMultipart(ctx context.Context, key string, body []byte, beforeCompletion func()) (string, error) {
-	upload, err := c.SDK.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: c.Bucket, Key: c.GetFullKey(key)})
+	upload, err := c.SDK.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: c.Bucket, Key: c.GetFullKey(key),
+	})
 	if err != nil {
 		return "", err
 	}
 	part, err := c.SDK.UploadPart(ctx, &s3.UploadPartInput{
-		Bucket: c.Bucket, Key: c.GetFullKey(key), UploadId: upload.UploadId, PartNumber: aws.Int32(1), Body: bytes.NewReader(body),
+		Bucket: c.Bucket, Key: c.GetFullKey(key), UploadId: upload.UploadId, PartNumber: aws.Int32(1),
+		Body: bytes.NewReader(body),
 	})
 	if err != nil {
 		return "", err
@@ -67,7 +70,9 @@ func (c *Client) PutMultipart(ctx context.Context, key string, body []byte, befo
 	beforeCompletion()
 	output, err := c.SDK.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 		Bucket: c.Bucket, Key: c.GetFullKey(key), UploadId: upload.UploadId,
-		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: part.ETag, PartNumber: aws.Int32(1)}}},
+		MultipartUpload: &types.CompletedMultipartUpload{
+			Parts: []types.CompletedPart{{ETag: part.ETag, PartNumber: aws.Int32(1)}},
+		},
 	})
 	if err != nil {
 		return "", err

@@ -19,8 +19,12 @@ func (c *Client) GetMetadata(ctx context.Context, key string) (map[string]string
 }
 
 // PutWithMetadata is PutObject with user metadata.
-func (c *Client) PutWithMetadata(ctx context.Context, key string, body []byte, metadata map[string]string, options ...func(*s3.Options)) (string, error) {
-	output, err := c.SDK.PutObject(ctx, &s3.PutObjectInput{Bucket: c.Bucket, Key: c.GetFullKey(key), Body: bytes.NewReader(body), Metadata: metadata}, options...)
+func (c *Client) PutWithMetadata(
+	ctx context.Context, key string, body []byte, metadata map[string]string, options ...func(*s3.Options),
+) (string, error) {
+	output, err := c.SDK.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: c.Bucket, Key: c.GetFullKey(key), Body: bytes.NewReader(body), Metadata: metadata,
+	}, options...)
 	if err != nil {
 		return "", err
 	}

@@ -10,7 +10,9 @@ import (
 )
 
 // PutSlowly is PutObject, but sends the second half of body only after betweenHalves has returned.
-func (c *Client) PutSlowly(ctx context.Context, key string, body []byte, betweenHalves func()) (versionID string, err error) {
+func (c *Client) PutSlowly(
+	ctx context.Context, key string, body []byte, betweenHalves func(),
+) (versionID string, err error) {
 	barrier, finished := barrierReader{make(chan struct{}), make(chan struct{})}, make(chan struct{})
 	go func() {
 		defer close(finished)

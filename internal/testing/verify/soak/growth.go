@@ -14,12 +14,15 @@ const (
 	diskBytesPerWrite = 512
 )
 
-var absoluteTolerances = map[string]float64{memoryResource: 32, heapResource: 16, diskResource: 128, goroutineResource: 32, descriptorResource: 8}
+var absoluteTolerances = map[string]float64{
+	memoryResource: 32, heapResource: 16, diskResource: 128, goroutineResource: 32, descriptorResource: 8,
+}
 
 // Trend is the use of one resource by one process.
 type Trend struct {
 	Process string `json:"process"`
-	// Minimums holds the smallest sample of each eighth of the run. A fault raises the use for a while; a leak raises its minimum.
+	// Minimums holds the smallest sample of each eighth of the run. A fault raises the use for a while; a leak raises its
+	// minimum.
 	Minimums [periodCount]float64 `json:"minimums"`
 	// Growth is the minimum of the last quarter less that of the second, because caches fill during the first.
 	// Goroutines are no cache, so their growth counts from the first.
@@ -55,18 +58,21 @@ func (r *Report) checkGrowth(processes []*process, writeCount float64) {
 	for _, process := range processes {
 		for resource := range process.samplesByResource {
 			worst, exists := r.Resources[process.kind][resource]
-			if trend, isComplete := process.computeTrend(resource, writeCount); isComplete && (!exists || trend.Growth-trend.Tolerance > worst.Growth-worst.Tolerance) {
+			if trend, isComplete := process.computeTrend(resource, writeCount); isComplete &&
+				(!exists || trend.Growth-trend.Tolerance > worst.Growth-worst.Tolerance) {
 				r.Resources[process.kind][resource] = trend
 			}
 		}
 	}
 	for kind, trends := range r.Resources {
 		if len(trends) == 0 {
-			r.addFinding(fmt.Errorf("no %s ran and served its metrics from the first quarter to the end, so a leak cannot be ruled out", kind))
+			r.addFinding(fmt.Errorf(
+				"no %s ran and served its metrics from the first quarter to the end, so a leak cannot be ruled out", kind))
 		}
 		for resource, trend := range trends {
 			if trend.Growth > trend.Tolerance {
-				r.addFinding(fmt.Errorf("%s of %s %s grew by %v, expected at most %v", resource, kind, trend.Process, trend.Growth, trend.Tolerance))
+				r.addFinding(fmt.Errorf("%s of %s %s grew by %v, expected at most %v", resource, kind, trend.Process, trend.Growth,
+					trend.Tolerance))
 			}
 		}
 	}

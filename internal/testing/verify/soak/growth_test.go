@@ -12,10 +12,15 @@ func TestOnlyLastingGrowthIsAFinding(t *testing.T) {
 		restartPeriod int
 		expected      string
 	}{
-		"noise":         {goroutines: [...]float64{90, 100, 120, 100, 110, 100, 115, 120}},
-		"fault":         {goroutines: [...]float64{100, 100, 100, 100, 100, 100, 100, 1900}},
-		"step":          {goroutines: [...]float64{100, 1900, 1900, 1900, 1900, 1900, 1900, 1900}, expected: "goroutines of gateway g grew by 1800"},
-		"leak":          {goroutines: [...]float64{100, 120, 140, 160, 180, 200, 220, 240}, expected: "goroutines of gateway g grew by 120"},
+		"noise": {goroutines: [...]float64{90, 100, 120, 100, 110, 100, 115, 120}},
+		"fault": {goroutines: [...]float64{100, 100, 100, 100, 100, 100, 100, 1900}},
+		"step": {
+			goroutines: [...]float64{100, 1900, 1900, 1900, 1900, 1900, 1900, 1900},
+			expected:   "goroutines of gateway g grew by 1800",
+		},
+		"leak": {
+			goroutines: [...]float64{100, 120, 140, 160, 180, 200, 220, 240}, expected: "goroutines of gateway g grew by 120",
+		},
 		"early restart": {restartPeriod: 1},
 		"late restart":  {restartPeriod: 5, expected: "no gateway ran"},
 	} {

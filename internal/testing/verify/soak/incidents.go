@@ -62,7 +62,8 @@ func (i incident) checkCause(faults []history.Fault) error {
 		if duration := i.findLongestHealthyDuration(faults); duration > bench.ConvergenceLimit {
 			return fmt.Errorf("a write at %v did not reach the other side during %v without a fault", i.start, duration)
 		}
-	case errors.Is(i.err, syscall.ENOENT), errors.Is(i.err, syscall.EEXIST), errors.Is(i.err, syscall.ESTALE), !slices.ContainsFunc(faults, canCauseFailure):
+	case errors.Is(i.err, syscall.ENOENT), errors.Is(i.err, syscall.EEXIST), errors.Is(i.err, syscall.ESTALE),
+		!slices.ContainsFunc(faults, canCauseFailure):
 		return fmt.Errorf("an action from %v to %v: %w", i.start, i.end, i.err)
 	}
 	return nil

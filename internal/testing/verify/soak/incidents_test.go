@@ -30,7 +30,9 @@ func TestIncidentNeedsAFaultThatExplainsIt(t *testing.T) {
 		"late write before a fault":     {30, 151, nil, false},
 		"late write long after a fault": {101, 220, nil, false},
 	} {
-		err := incident{time.Duration(testCase.startSeconds) * time.Second, time.Duration(testCase.endSeconds) * time.Second, testCase.err}.checkCause(faults)
+		err := incident{
+			time.Duration(testCase.startSeconds) * time.Second, time.Duration(testCase.endSeconds) * time.Second, testCase.err,
+		}.checkCause(faults)
 		assert.Equal(t, testCase.isExplained, err == nil, name)
 	}
 }

@@ -45,7 +45,8 @@ func listProcesses(config Config) (processes []*process, err error) {
 	for index, gateway := range config.Claims.Cluster.Gateways {
 		processes = append(processes, &process{kind: "gateway", name: gateway.Address, debugAddress: gateway.DebugAddress})
 		if config.Cluster != nil {
-			processes[index].name, processes[index].dataDirectory = config.Cluster.Gateways[index].Name, config.Cluster.Gateways[index].DataDirectory
+			processes[index].name = config.Cluster.Gateways[index].Name
+			processes[index].dataDirectory = config.Cluster.Gateways[index].DataDirectory
 		}
 	}
 	for _, mount := range config.Claims.Cluster.Mounts {
@@ -53,7 +54,8 @@ func listProcesses(config Config) (processes []*process, err error) {
 	}
 	for _, process := range processes {
 		if process.debugAddress == "" {
-			return nil, fmt.Errorf("%s %s has no debug_address in the cluster description, so its resources cannot be measured", process.kind, process.name)
+			return nil, fmt.Errorf("%s %s has no debug_address in the cluster description, so its resources cannot be measured",
+				process.kind, process.name)
 		}
 	}
 	return processes, nil
@@ -75,7 +77,8 @@ func (p *process) addSample(period int, metrics map[string]float64) {
 		p.startTime, p.initialFreeBytes, p.samplesByResource = startTime, freeBytes, map[string]*[periodCount][]float64{}
 	}
 	values := map[string]float64{
-		memoryResource: metrics["process_resident_memory_bytes"] / bytesPerMiB, heapResource: metrics["go_memstats_heap_alloc_bytes"] / bytesPerMiB,
+		memoryResource:    metrics["process_resident_memory_bytes"] / bytesPerMiB,
+		heapResource:      metrics["go_memstats_heap_alloc_bytes"] / bytesPerMiB,
 		goroutineResource: metrics["go_goroutines"], descriptorResource: metrics["process_open_fds"],
 	}
 	// The disk cache has its own limit, and is not counted.

@@ -73,7 +73,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	load, report, recorder := config.Claims, &Report{FaultCounts: map[string]int{}, Findings: []string{}}, history.NewRecorder()
+	load := config.Claims
+	report := &Report{FaultCounts: map[string]int{}, Findings: []string{}}
+	recorder := history.NewRecorder()
 	if load.Seed == 0 && load.GeneratorCount <= 1 {
 		load.Seed = uint64(rand.Uint32())
 	}
@@ -91,9 +93,11 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		}
 		if config.Cluster != nil {
 			injector := faults.NewInjector(faults.Config{
-				Seed: load.Seed, Cluster: config.Cluster, Recorder: recorder, Kinds: config.Faults, Interval: config.FaultInterval, KeepsMajorityRunning: true,
+				Seed: load.Seed, Cluster: config.Cluster, Recorder: recorder, Kinds: config.Faults, Interval: config.FaultInterval,
+				KeepsMajorityRunning: true,
 				ReportFault: func(fault history.Fault) {
-					slog.Info("fault ended", "name", fault.Name, "target", fault.Target, "duration", (fault.End - fault.Start).Round(time.Millisecond))
+					slog.Info("fault ended", "name", fault.Name, "target", fault.Target,
+						"duration", (fault.End - fault.Start).Round(time.Millisecond))
 				},
 			})
 			report.addFinding(errors.Join(injector.Run(ctx, schedule), injector.RepairCluster(ctx)))
@@ -113,7 +117,8 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		report.addFinding(report.Problems.Err())
 	}
 	report.addFinding(incidents.checkIncidents())
-	report.checkGrowth(processes, (report.PutRate+report.SaveRate)*load.Duration.Seconds()*float64(max(load.GeneratorCount, 1)))
+	report.checkGrowth(processes,
+		(report.PutRate+report.SaveRate)*load.Duration.Seconds()*float64(max(load.GeneratorCount, 1)))
 	if load.GeneratorIndex == 0 {
 		slog.Info("comparing both sides")
 		if report.Fsck, err = config.CompareSides(ctx); err == nil && report.Fsck.DifferenceCount > 0 {

@@ -14,8 +14,10 @@ import (
 func TestMain(m *testing.M) { devclustertest.Main(m) }
 
 func TestClaimsGetCorrectAnswersUnderRandomFaults(t *testing.T) {
-	command := exec.CommandContext(t.Context(), devclustertest.BuildBinary(t), strings.Fields("bench soak --json --seed 1 --load 0.005 --duration 16s "+
-		"--hosts 3 --documents 1000 --seed-objects 1000 --fault-interval 3s --faults gateway-kill,gateway-partition,feed-duplication")...)
+	command := exec.CommandContext(t.Context(), devclustertest.BuildBinary(t),
+		strings.Fields("bench soak --json --seed 1 --load 0.005 --duration 16s "+
+			"--hosts 3 --documents 1000 --seed-objects 1000 --fault-interval 3s --faults "+
+			"gateway-kill,gateway-partition,feed-duplication")...)
 	var log strings.Builder
 	command.Stderr = &log
 	output, _ := command.Output() // The caches are still filling, so the status can report growth.

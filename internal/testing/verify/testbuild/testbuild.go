@@ -68,7 +68,8 @@ func BuildPackage(ctx context.Context, packagePath, outputPath string) error {
 	if err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-tags", "failpoint", "-overlay", overlayPath, "-o", outputPath, packagePath)
+	command := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-tags", "failpoint", "-overlay", overlayPath,
+		"-o", outputPath, packagePath)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build %s: %w: %s", packagePath, err, output)
 	}

@@ -49,7 +49,8 @@ type client struct {
 
 func (c *client) startOperation(kind history.Kind, target target) *history.Operation {
 	return &history.Operation{
-		Client: c.name, Side: c.side, Kind: kind, Call: c.recorder.Now(), HasOldHandles: c.hasOldHandles, OpenCall: c.openCall,
+		Client: c.name, Side: c.side, Kind: kind, Call: c.recorder.Now(), HasOldHandles: c.hasOldHandles,
+		OpenCall: c.openCall,
 		Document: target.document, Path: target.path, RecordIndex: target.recordIndex,
 	}
 }
@@ -108,7 +109,9 @@ type objectClient struct {
 	bucket *s3client.Client
 }
 
-func (c *objectClient) executeRequest(operation *history.Operation, request func(context.Context) (versionID string, err error)) *history.Operation {
+func (c *objectClient) executeRequest(
+	operation *history.Operation, request func(context.Context) (versionID string, err error),
+) *history.Operation {
 	ctx, cancel := context.WithTimeout(context.Background(), objectRequestTimeout)
 	defer cancel()
 	var err error

@@ -27,7 +27,8 @@ type fileClient struct {
 // finishOperation records operation. After an error the client backs off and attaches again,
 // because the host may have been remounted.
 func (c *fileClient) finishOperation(operation *history.Operation, err error) *history.Operation {
-	operation.IsErrorDefinite = isAnyError(err, unix.ENOENT, unix.EEXIST, unix.ENOTEMPTY, unix.ENOTDIR, unix.EISDIR, unix.EINVAL, unix.EACCES, unix.EPERM, unix.ESTALE)
+	operation.IsErrorDefinite = isAnyError(err, unix.ENOENT, unix.EEXIST, unix.ENOTEMPTY, unix.ENOTDIR, unix.EISDIR,
+		unix.EINVAL, unix.EACCES, unix.EPERM, unix.ESTALE)
 	operation.IsDisconnected, operation.IsIOError = errors.Is(err, unix.ENOTCONN), errors.Is(err, unix.EIO)
 	c.recorder.RecordOperation(operation, err)
 	if err != nil {
@@ -81,7 +82,9 @@ func (c *fileClient) removeDirectory(path string) *history.Operation {
 	return c.finishUnlessExpected(operation, c.agent.Rmdir(path), unix.ENOTEMPTY, unix.ENOENT)
 }
 
-func (c *fileClient) finishUnlessExpected(operation *history.Operation, err error, expectedErrors ...error) *history.Operation {
+func (c *fileClient) finishUnlessExpected(
+	operation *history.Operation, err error, expectedErrors ...error,
+) *history.Operation {
 	if isAnyError(err, expectedErrors...) {
 		return nil
 	}

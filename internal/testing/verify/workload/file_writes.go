@@ -34,7 +34,8 @@ func (c *fileClient) writeDocument(target target, method history.Method, beforeS
 	path := target.path
 	if method == history.Replace || method == history.BackupReplace {
 		write.TemporaryDirectory = target.temporaryDirectory
-		path = fmt.Sprintf("%s/%s.tmp%d", cmp.Or(target.temporaryDirectory, filepath.Dir(path)), filepath.Base(path), write.Value)
+		path = fmt.Sprintf("%s/%s.tmp%d", cmp.Or(target.temporaryDirectory, filepath.Dir(path)),
+			filepath.Base(path), write.Value)
 	}
 	afterBackup := func() {}
 	if write.MakesBackup() && c.random.IntN(3) == 0 {
@@ -95,7 +96,8 @@ func ignoreAbsence(err error) error {
 func (c *fileClient) saveFile(write *history.Operation, path string, data []byte, beforeSave func()) error {
 	flags := openFlags[write.Method]
 	file, err := c.agent.Open(path, flags)
-	if isExcluded := (errors.Is(err, unix.ENOENT) && flags&unix.O_CREAT == 0) || (errors.Is(err, unix.EEXIST) && write.Method == history.Create); isExcluded &&
+	if isExcluded := (errors.Is(err, unix.ENOENT) && flags&unix.O_CREAT == 0) ||
+		(errors.Is(err, unix.EEXIST) && write.Method == history.Create); isExcluded &&
 		history.GetWorkload(path).HasObjectWriters() {
 		return errExcluded
 	} else if err != nil {

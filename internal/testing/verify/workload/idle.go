@@ -78,7 +78,8 @@ func (g *clientGroup) lockAfterRename(flags int, waitForNextStage func()) {
 	}
 	var handles [2]*fileagent.File
 	for index := range handles {
-		if handles[index] = holder.openOrRecordFailure(history.Lock, document.target, document.path, flags); handles[index] == nil {
+		if handles[index] = holder.openOrRecordFailure(history.Lock, document.target, document.path,
+			flags); handles[index] == nil {
 			return
 		}
 	}

@@ -31,15 +31,16 @@ func (g *clientGroup) runListing() {
 	}
 	siblings, last := targets[:listedFileCount-1], targets[listedFileCount-1]
 	for round := range 1 + listingCount {
-		write := writer.writeDocument(last, chooseElement(writer.random, history.Edit, history.Truncate, history.Replace), func() {
-			// The read below records a failure.
-			if round > 0 {
-				_, _ = reader.agent.ReadDirectory(directory)
-			}
-			for _, sibling := range siblings {
-				_, _ = reader.agent.Stat(sibling.path)
-			}
-		})
+		write := writer.writeDocument(last,
+			chooseElement(writer.random, history.Edit, history.Truncate, history.Replace), func() {
+				// The read below records a failure.
+				if round > 0 {
+					_, _ = reader.agent.ReadDirectory(directory)
+				}
+				for _, sibling := range siblings {
+					_, _ = reader.agent.Stat(sibling.path)
+				}
+			})
 		if reader.readDocument(last); !isSuccessful(write) {
 			return // It can still apply, and would race with the next write.
 		}

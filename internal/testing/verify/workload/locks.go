@@ -50,7 +50,8 @@ func newLockedRecord(path string, index int, kind fileagent.LockKind) guardedDoc
 }
 
 var lockedFiles = []guardedDocument{
-	newLockedFile("locked/flock.dat", fileagent.Flock), newLockedFile("locked/fcntl.dat", fileagent.POSIX), newLockedFile("locked/ofd.dat", fileagent.OFD),
+	newLockedFile("locked/flock.dat", fileagent.Flock), newLockedFile("locked/fcntl.dat", fileagent.POSIX),
+	newLockedFile("locked/ofd.dat", fileagent.OFD),
 	{target: newTarget("locked/sidecar.dat"), lockPath: sidecarLockPath, lock: fileagent.Lock{Kind: fileagent.Flock}},
 }
 
@@ -66,7 +67,8 @@ func runRangesStep(c *fileClient) {
 	if c.random.IntN(400) == 0 {
 		path = largeRangesPath
 	}
-	c.runCriticalSection(newLockedRecord(path, c.random.IntN(recordCount), chooseElement(c.random, fileagent.POSIX, fileagent.OFD)), c.delaySave)
+	c.runCriticalSection(newLockedRecord(path, c.random.IntN(recordCount),
+		chooseElement(c.random, fileagent.POSIX, fileagent.OFD)), c.delaySave)
 }
 
 func runLockedMapStep(c *fileClient) {
@@ -80,7 +82,8 @@ func runLockedMapStep(c *fileClient) {
 func newIndexedStep() func(*fileClient) {
 	var dataFile *fileagent.File
 	return func(c *fileClient) {
-		record := newLockedRecord(indexedDataPath, c.random.IntN(recordCount), chooseElement(c.random, fileagent.POSIX, fileagent.OFD))
+		record := newLockedRecord(indexedDataPath, c.random.IntN(recordCount),
+			chooseElement(c.random, fileagent.POSIX, fileagent.OFD))
 		if dataFile == nil {
 			if dataFile = c.openOrRecordFailure(history.Read, record.target, record.path, unix.O_RDWR); dataFile == nil {
 				return
@@ -135,7 +138,9 @@ func (c *fileClient) lockAndClose(file *fileagent.File, document guardedDocument
 	c.finishOperation(lock, err)
 }
 
-func (c *fileClient) accessUnderLock(file *fileagent.File, document guardedDocument, lock *history.Operation, beforeSave func()) {
+func (c *fileClient) accessUnderLock(
+	file *fileagent.File, document guardedDocument, lock *history.Operation, beforeSave func(),
+) {
 	previous := c.readUnderLock(file, document)
 	if document.lock.IsShared || document.isReadOnly {
 		beforeSave()
@@ -176,7 +181,9 @@ func (c *fileClient) readUnderLock(file *fileagent.File, document guardedDocumen
 	return c.finishOperation(read, err)
 }
 
-func (c *fileClient) writeUnderLock(file *fileagent.File, document guardedDocument, beforeSave func(), isSavedByUnlock bool) *history.Operation {
+func (c *fileClient) writeUnderLock(
+	file *fileagent.File, document guardedDocument, beforeSave func(), isSavedByUnlock bool,
+) *history.Operation {
 	write, data := c.startWrite(document.target, cmp.Or(document.method, history.Edit))
 	dataFile := cmp.Or(document.dataFile, file)
 	var err error

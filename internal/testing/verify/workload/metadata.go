@@ -56,7 +56,10 @@ type metadataChange struct {
 // before each change, which fills its caches, and again just after it.
 func (g *clientGroup) runMetadata() {
 	g.scenarioCount++
-	t := &metadataTree{clientGroup: g, root: fmt.Sprintf("%s/%s-%d", history.Tree, g.name, g.scenarioCount), entries: map[string]metadataEntry{}}
+	t := &metadataTree{
+		clientGroup: g, root: fmt.Sprintf("%s/%s-%d", history.Tree, g.name, g.scenarioCount),
+		entries: map[string]metadataEntry{},
+	}
 	if !t.planMkdir(t.root).apply(g.files[0], func() {}) {
 		return
 	}
@@ -73,7 +76,9 @@ func (g *clientGroup) runMetadata() {
 }
 
 func (t *metadataTree) drawPath(isEligible func(entryPath string, entry metadataEntry) bool) string {
-	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(t.entries)), func(entryPath string) bool { return !isEligible(entryPath, t.entries[entryPath]) })
+	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(t.entries)), func(entryPath string) bool {
+		return !isEligible(entryPath, t.entries[entryPath])
+	})
 	return chooseElement(t.files[0].random, paths...)
 }
 
@@ -128,7 +133,9 @@ func (t *metadataTree) planCreate(newPath string) metadataChange {
 func (t *metadataTree) planSave(filePath string) metadataChange {
 	return metadataChange{[]string{filePath}, func(writer *fileClient, beforeEffect func()) bool {
 		entry := t.entries[filePath]
-		write := writer.writeDocument(target{document: entry.document, path: filePath}, chooseElement(writer.random, history.Edit, history.Truncate), beforeEffect)
+		write := writer.writeDocument(target{
+			document: entry.document, path: filePath,
+		}, chooseElement(writer.random, history.Edit, history.Truncate), beforeEffect)
 		if isSuccessful(write) {
 			entry.size = int64(write.Size)
 			t.entries[filePath] = entry
@@ -151,7 +158,8 @@ func (t *metadataTree) planRemoval(entryPath string) metadataChange {
 	return metadataChange{[]string{entryPath}, func(writer *fileClient, beforeEffect func()) bool {
 		beforeEffect()
 		entry := t.entries[entryPath]
-		removal, removeEntry := writer.startOperation(history.Delete, target{document: entry.document, path: entryPath}), writer.agent.Unlink
+		removal := writer.startOperation(history.Delete, target{document: entry.document, path: entryPath})
+		removeEntry := writer.agent.Unlink
 		if delete(t.entries, entryPath); entry.isDirectory() {
 			removal, removeEntry = writer.startOperation(history.Rmdir, newTarget(entryPath)), writer.agent.Rmdir
 		}
@@ -160,17 +168,20 @@ func (t *metadataTree) planRemoval(entryPath string) metadataChange {
 }
 
 func (t *metadataTree) planRename(oldPath, newPath string) metadataChange {
-	suffix := strings.TrimPrefix(t.drawPath(func(entryPath string, _ metadataEntry) bool { return isAtOrBelow(entryPath, oldPath) }), oldPath)
-	return metadataChange{[]string{oldPath + suffix, newPath + suffix}, func(writer *fileClient, beforeEffect func()) bool {
-		beforeEffect()
-		for entryPath, entry := range maps.Clone(t.entries) {
-			if isAtOrBelow(entryPath, oldPath) {
-				delete(t.entries, entryPath)
-				t.entries[newPath+strings.TrimPrefix(entryPath, oldPath)] = entry
+	suffix := strings.TrimPrefix(t.drawPath(func(entryPath string, _ metadataEntry) bool {
+		return isAtOrBelow(entryPath, oldPath)
+	}), oldPath)
+	return metadataChange{[]string{oldPath + suffix, newPath + suffix},
+		func(writer *fileClient, beforeEffect func()) bool {
+			beforeEffect()
+			for entryPath, entry := range maps.Clone(t.entries) {
+				if isAtOrBelow(entryPath, oldPath) {
+					delete(t.entries, entryPath)
+					t.entries[newPath+strings.TrimPrefix(entryPath, oldPath)] = entry
+				}
 			}
-		}
-		return isSuccessful(writer.renamePath(oldPath, newPath))
-	}}
+			return isSuccessful(writer.renamePath(oldPath, newPath))
+		}}
 }
 
 // createOnBothHosts checks that a created name is exclusive.

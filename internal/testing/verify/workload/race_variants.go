@@ -18,7 +18,8 @@ const (
 // runRaceVariant races a replacement against any other mutation, with steps that must not change the outcome.
 func (g *clientGroup) runRaceVariant() {
 	random, scenario := g.files[0].random, g.drawRace()
-	*chooseElement(random, &scenario.first, &scenario.first, &scenario.second) = mutationKind{history.File, history.Replace}
+	*chooseElement(random, &scenario.first, &scenario.first,
+		&scenario.second) = mutationKind{history.File, history.Replace}
 	scenario.variant.keepsMetadata, scenario.variant.linksTemporary = random.IntN(2) == 0, random.IntN(2) == 0
 	if random.IntN(2) == 0 {
 		scenario.variant.temporaryCopier = g.objects[0].bucket
@@ -63,7 +64,8 @@ type raceVariant struct {
 	beforeRename func()
 }
 
-// copyInPlace copies the object at path onto itself, and reports whether the mount has imported that within visibilityTimeout.
+// copyInPlace copies the object at path onto itself, and reports whether the mount has imported that within
+// visibilityTimeout.
 func (c *fileClient) copyInPlace(bucket *s3client.Client, path string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), visibilityTimeout)
 	defer cancel()

@@ -72,7 +72,10 @@ type race struct {
 // requiredRaces start every run, so that even a short one has a stale save and a shadowed upload.
 var requiredRaces = []race{
 	{&objectPut, mutationKind{history.File, history.Edit}, objectPut, nested, false, raceVariant{}},
-	{&objectPut, mutationKind{history.Object, history.Multipart}, mutationKind{history.File, history.Replace}, nested, true, raceVariant{}},
+	{
+		&objectPut, mutationKind{history.Object, history.Multipart}, mutationKind{history.File, history.Replace}, nested,
+		true, raceVariant{},
+	},
 }
 
 func (g *clientGroup) drawRace() race {
@@ -103,7 +106,9 @@ func newRaceStep(side history.Side, methods ...history.Method) func(*clientGroup
 	return func(g *clientGroup) {
 		random, scenario := g.files[0].random, g.drawRace()
 		scenario.initial = cmp.Or(scenario.initial, &objectPut)
-		*chooseElement(random, &scenario.first, &scenario.first, &scenario.second) = mutationKind{side, chooseElement(random, methods...)}
+		*chooseElement(random, &scenario.first, &scenario.first, &scenario.second) = mutationKind{
+			side, chooseElement(random, methods...),
+		}
 		g.runRace(scenario)
 	}
 }
@@ -144,7 +149,9 @@ func (g *clientGroup) runRace(scenario race) {
 	g.objects[1].readDocument(target)
 }
 
-func (g *clientGroup) runMutation(clientIndex int, kind mutationKind, target target, beforeSave func()) *history.Operation {
+func (g *clientGroup) runMutation(
+	clientIndex int, kind mutationKind, target target, beforeSave func(),
+) *history.Operation {
 	var writer documentClient = g.files[clientIndex]
 	if kind.side == history.Object {
 		writer = g.objects[clientIndex]

@@ -157,7 +157,8 @@ func (t *tree) mutateFiles() bool {
 			mutation = editor.deleteDocument(target)
 			entry.isFileOnly = false
 		case 1, 2:
-			entry.relativePath = fmt.Sprintf("%sm%d.dat", chooseElement(editor.random, "", "a/", "a/b/"), editor.recorder.AllocateWriteID())
+			entry.relativePath = fmt.Sprintf("%sm%d.dat", chooseElement(editor.random, "", "a/", "a/b/"),
+				editor.recorder.AllocateWriteID())
 			mutation = editor.renamePath(target.path, t.getTarget(entry).path)
 		default:
 			mutation = editor.writeDocument(target, history.Edit, func() {})

@@ -87,8 +87,10 @@ var loopsByName = map[string]func(w *Workload, host int, name string){
 		w.addGroupLoop(host, name, (*clientGroup).runNextRace)
 		w.addGroupLoop(host, name, (*clientGroup).runNextRace)
 	},
-	"tree":           func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
-	raceVariantsName: func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runRaceVariant) },
+	"tree": func(w *Workload, host int, name string) { w.addGroupLoop(host, name, (*clientGroup).runTree) },
+	raceVariantsName: func(w *Workload, host int, name string) {
+		w.addGroupLoop(host, name, (*clientGroup).runRaceVariant)
+	},
 
 	lateRenameName: (*Workload).addLateRenames,
 	NFSName:        (*Workload).addNFSHosts,
@@ -112,7 +114,9 @@ var loopsByName = map[string]func(w *Workload, host int, name string){
 			c.readDocument(target)
 			c.sleepUpTo(500 * time.Millisecond)
 		})
-		w.addObjectLoop(fmt.Sprint(name, "-", host), func(c *objectClient) { c.writeDocument(target, history.Put, func() { c.sleepUpTo(time.Second) }) })
+		w.addObjectLoop(fmt.Sprint(name, "-", host), func(c *objectClient) {
+			c.writeDocument(target, history.Put, func() { c.sleepUpTo(time.Second) })
+		})
 	},
 	"sqlite": func(w *Workload, host int, name string) {
 		w.addFileLoop(host, name, func(c *fileClient) { _ = c.insertRows(databaseThreadCount) })
@@ -131,7 +135,9 @@ var loopsByName = map[string]func(w *Workload, host int, name string){
 
 // ListNames returns the name of every workload of this executable, sorted.
 func ListNames() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(loopsByName)), func(name string) bool { return name == string(history.Database) && database.LinkedDriver == nil })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(loopsByName)), func(name string) bool {
+		return name == string(history.Database) && database.LinkedDriver == nil
+	})
 }
 
 // ListDefaultNames omits the workloads that multiply the time or the disk use of a run, or need an NFS export.
@@ -167,7 +173,9 @@ func Start(config Config) (*Workload, error) {
 
 func (w *Workload) newClient(name string, side history.Side) client {
 	w.clientCount++
-	return client{name: name, side: side, recorder: w.config.Recorder, random: rand.New(rand.NewPCG(w.config.Seed, w.clientCount))}
+	return client{
+		name: name, side: side, recorder: w.config.Recorder, random: rand.New(rand.NewPCG(w.config.Seed, w.clientCount)),
+	}
 }
 
 func (w *Workload) getMount(host int) devcluster.MountInfo {
@@ -279,7 +287,8 @@ func (w *Workload) Stop() {
 func (w *Workload) RunWithLockedWrite(host int, action func()) {
 	probe := w.probes[host]
 	_ = probe.agent.AttachMount() // The host may have been remounted. The open below records a failure.
-	probe.runCriticalSection(chooseElement(probe.random, append([]guardedDocument{contendedFile}, lockedFiles...)...), sync.OnceFunc(action))
+	probe.runCriticalSection(chooseElement(probe.random, append([]guardedDocument{contendedFile}, lockedFiles...)...),
+		sync.OnceFunc(action))
 }
 
 // RunWithLocklessWrite is RunWithLockedWrite for a host on which no process holds a lock.
@@ -293,7 +302,8 @@ func (w *Workload) RunWithLocklessWrite(host int, action func()) {
 	if !isSuccessful(probe.writeDocument(target, history.Create, func() {})) {
 		return
 	}
-	if write := probe.writeDocument(target, chooseElement(probe.random, history.Edit, history.Truncate, history.BackupCreate), action); write != nil {
+	if write := probe.writeDocument(target,
+		chooseElement(probe.random, history.Edit, history.Truncate, history.BackupCreate), action); write != nil {
 		write.IsHostLockless = true
 	}
 }
@@ -304,7 +314,9 @@ func (w *Workload) ProbeService() error {
 		if err := probe.agent.AttachMount(); err != nil {
 			return fmt.Errorf("%s: %w", probe.name, err)
 		}
-		for _, document := range append([]guardedDocument{{lockPath: smallRangesPath, lock: fileagent.Lock{Kind: fileagent.POSIX}}, contendedFile}, lockedFiles...) {
+		for _, document := range append([]guardedDocument{
+			{lockPath: smallRangesPath, lock: fileagent.Lock{Kind: fileagent.POSIX}}, contendedFile,
+		}, lockedFiles...) {
 			file, err := probe.agent.Open(document.lockPath, os.O_RDWR)
 			if err == nil {
 				document.lock.IsNonBlocking = true
@@ -314,7 +326,8 @@ func (w *Workload) ProbeService() error {
 				return fmt.Errorf("%s: %w", probe.name, err)
 			}
 		}
-		if write := probe.writeDocument(getDocumentTarget(history.Register, 0), history.Replace, func() {}); !write.IsAcknowledged() {
+		if write := probe.writeDocument(getDocumentTarget(history.Register, 0), history.Replace,
+			func() {}); !write.IsAcknowledged() {
 			return fmt.Errorf("%s: %s", probe.name, write.Error)
 		}
 		// This also rolls back a transaction that a fault has interrupted.

@@ -31,5 +31,6 @@ func TestDecodeListsRowsAndDetectsMixedRevisions(t *testing.T) {
 	require.Empty(t, content.Defect)
 
 	const indexPageOffset = 2 * 4096
-	require.NotEmpty(t, database.Decode(path, slices.Concat(revisions[2][:indexPageOffset], revisions[1][indexPageOffset:])).Defect)
+	require.NotEmpty(t,
+		database.Decode(path, slices.Concat(revisions[2][:indexPageOffset], revisions[1][indexPageOffset:])).Defect)
 }

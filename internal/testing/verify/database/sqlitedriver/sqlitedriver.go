@@ -15,7 +15,9 @@ import (
 )
 
 func init() {
-	database.LinkedDriver = &database.Driver{IsBusy: func(err error) bool { return hasCode(err, sqlite3.SQLITE_BUSY) }, DetectCorruption: detectCorruption}
+	database.LinkedDriver = &database.Driver{IsBusy: func(err error) bool {
+		return hasCode(err, sqlite3.SQLITE_BUSY)
+	}, DetectCorruption: detectCorruption}
 }
 
 func hasCode(err error, primaryCode int) bool {
@@ -40,14 +42,17 @@ var installReadHook = sync.OnceFunc(func() {
 	thread := libc.NewTLS()
 	defer thread.Close()
 	address := sqlite3.Xsqlite3_vfs_find(thread, 0)
-	setSystemCall := castWord[func(*libc.TLS, uintptr, uintptr, uintptr) int32](castWord[*sqlite3.Tsqlite3_vfs](address).FxSetSystemCall)
+	setSystemCall := castWord[func(*libc.TLS, uintptr, uintptr, uintptr) int32](
+		castWord[*sqlite3.Tsqlite3_vfs](address).FxSetSystemCall)
 	name, err := libc.CString("pread")
 	if err != nil || setSystemCall(thread, address, name, castWord[uintptr](readAndRecordError)) != sqlite3.SQLITE_OK {
 		panic("the default VFS of SQLite has no system call pread")
 	}
 })
 
-func readAndRecordError(thread *libc.TLS, descriptor int32, buffer uintptr, length libc.Tsize_t, offset libc.Toff_t) libc.Tssize_t {
+func readAndRecordError(
+	thread *libc.TLS, descriptor int32, buffer uintptr, length libc.Tsize_t, offset libc.Toff_t,
+) libc.Tssize_t {
 	result := libc.Xpread(thread, descriptor, buffer, length, offset)
 	if result < 0 && *castWord[*int32](libc.X__errno_location(thread)) == int32(unix.EIO) {
 		failedThreads.Store(unix.Gettid(), true)
