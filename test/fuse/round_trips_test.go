@@ -171,3 +171,21 @@ func TestEarlyChecksSeeObjectWritesThatPrecedeTheirCalls(t *testing.T) {
 	})
 	require.Positive(t, counts["mount.check_early"])
 }
+
+// The first page arrives with the lookup of the directory, and each later one before its first name is needed.
+func TestLongListingLooksUpNoFileAtTheGateway(t *testing.T) {
+	const fileCount, maxLookupCount = 300, 2
+	f := e2e.StartDistantGateways(t)
+	f.Hosts[0].RunScript(fmt.Sprintf("mkdir claim && cd claim && seq %d | xargs -P 8 -n 10 touch", fileCount))
+	f.WaitUntil(func() error {
+		time.Sleep(leaseIdleTime)
+		counts := countRequests(f, func() error {
+			_, err := f.Hosts[1].TryScript("LC_ALL=C exec ls -l claim")
+			return err
+		})
+		if count := counts["mount.lookup"]; count > maxLookupCount {
+			return fmt.Errorf("ls -l sent %d lookups, expected at most %d: %v", count, maxLookupCount, counts)
+		}
+		return nil
+	})
+}

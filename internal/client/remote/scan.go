@@ -19,8 +19,10 @@ const (
 	minPageHitCount = 2
 	// minReadAheadHitCount lookups in a page precede the request for its successor.
 	minReadAheadHitCount = 8
-	minPageLength        = 16
-	maxScanBackoff       = 1024
+	// After minRenewalHitCount lookups in the pages of one version, their lease is renewed before it ends.
+	minRenewalHitCount = 64
+	minPageLength      = 16
+	maxScanBackoff     = 1024
 	// missesPerPage lookups outside the pages cost about as much as one more page.
 	missesPerPage = 4
 	// maxPageWaitCount covers a page that arrives after its lease, and then the renewal.
@@ -124,15 +126,25 @@ func (d *pagedDirectory) awaitsPending(name string, page *leasedPage) bool {
 	return page != nil || !d.isUnordered && d.pending.request.Limit > 0 && name >= d.pending.request.Start
 }
 
-// readNextPageAhead follows the use of the entry at index of page. It requires c.pages.mutex.
+// readNextPageAhead follows the use of the entry at index of page. The next page also renews the lease. It requires
+// c.pages.mutex.
 func (c *Client) readNextPageAhead(state *pagedDirectory, page *leasedPage, index int) {
 	isLast := page == state.pages[len(state.pages)-1]
 	isAdvancing := min(index, int(state.hitCount)) >= minReadAheadHitCount
-	if isLast && isAdvancing && page.reply.More && state.isScanned && state.pending == nil && state.skipCount == 0 {
+	if isAdvancing && !state.isUnordered {
+		state.skipCount = 0 // The pages have paid for themselves.
+	}
+	roundTrip, _ := c.roundTrip.getEstimate()
+	switch {
+	case !state.isScanned || state.pending != nil:
+		return
+	case isLast && isAdvancing && page.reply.More && state.skipCount == 0:
 		c.requestScanPage(state, page.reply.Next, min(2*page.request.Limit, protocol.MaxLeasedEntryCount))
-		if state.pending != nil {
-			state.pending.isReadAhead.Store(true)
-		}
+	case state.hitCount >= minRenewalHitCount && clock.Now()+min(2*roundTrip, scanUseTime/2) > state.expiry:
+		c.requestScanPage(state, "", 0)
+	}
+	if state.pending != nil {
+		state.pending.isReadAhead.Store(true)
 	}
 }
 
