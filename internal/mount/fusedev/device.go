@@ -134,6 +134,9 @@ func (d *Device) Serve(ctx context.Context, fileSystem fuse.RawFileSystem, optio
 			var byteCount int
 			if byteCount, readErr = transferNonblocking(unix.SYS_READ, descriptor, input.bytes); readErr == 0 {
 				runtimeGovernor.NoteWork()
+				if max(byteCount, getPayloadLimit(input)) > MaxTransferBytes/2 {
+					runtimeGovernor.NoteTransfer()
+				}
 				loop.recordRequest(input, byteCount)
 				input = d.dispatchRequest(input, byteCount)
 			} else if readErr == unix.EAGAIN && loop.shouldPoll(&d.active) {

@@ -19,7 +19,10 @@ import (
 const (
 	sampleInterval    = 50 * time.Millisecond
 	requestsPerSample = 64
-	maxProcessorCount = 12
+	// With one processor, the transfers of a large file are sampled more often: 64 of them take 100 ms.
+	transferSampleInterval = 4 * time.Millisecond
+	transfersPerSample     = 4
+	maxProcessorCount      = 12
 	// A mount becomes busy above busyCores and idle below idleCores. A busy one keeps its processors
 	// at targetUtilization, because callers wait whenever all are in use.
 	busyCores         = 0.7
@@ -41,6 +44,7 @@ type Governor struct {
 	processorCount int
 	gcPercent      int
 	requestCount   uint
+	transferCount  uint
 	sampleTime     time.Time
 	cpuTime        time.Duration
 	liveHeap       []metrics.Sample
@@ -71,9 +75,23 @@ func (g *Governor) NoteWork() {
 	if g.requestCount == minCommitRequestCount {
 		go commitHeap() // ends after its system calls
 	}
-	if g.requestCount%requestsPerSample != 0 || time.Since(g.sampleTime) < sampleInterval {
+	if g.requestCount%requestsPerSample == 0 && time.Since(g.sampleTime) >= sampleInterval {
+		g.adjustRuntime()
+	}
+}
+
+// NoteTransfer follows NoteWork for a request that moves about a megabyte. g may be nil.
+func (g *Governor) NoteTransfer() {
+	if g == nil || g.processorCount > 1 {
 		return
 	}
+	g.transferCount++
+	if g.transferCount%transfersPerSample == 0 && time.Since(g.sampleTime) >= transferSampleInterval {
+		g.adjustRuntime()
+	}
+}
+
+func (g *Governor) adjustRuntime() {
 	usedCores := g.measureUsedCores()
 	g.setProcessorCount(chooseProcessorCount(g.processorCount, usedCores))
 	if usedCores > quietCores || g.sampleTime.Sub(g.heapSampleTime) > quietHeapSampleInterval {
