@@ -41,6 +41,7 @@ func (f *File) Refresh(caller Caller) error {
 		h.followAppends()
 		return nil
 	}
+	h.endAppendCall(caller)
 	err := h.use(ctx, caller)
 	if err == nil {
 		h.followAppends()

@@ -38,11 +38,23 @@ type appendCall struct {
 	// idleCount is the number of intervals since its last part. It is negative while a part is in progress.
 	idleCount int
 	timer     *time.Timer
+	// probeEnd is that of the latest part. isProbing means that it is running.
+	probeEnd  func()
+	isProbing bool
 }
 
-// AppendBytes is an O_APPEND write. With isPartial more of the same call follows. No other write and no save of the
-// handle then happens before the task's next other call on f, or 2 s without one.
-func (f *File) AppendBytes(caller Caller, data []byte, isPartial bool) error {
+// AppendOptions says whether an O_APPEND write is the end of its call.
+type AppendOptions struct {
+	// IsPartial means that more of the call can follow. No other write and no save of the handle then happens before
+	// EndAppend, the task's next other call on the handle, or 2 s without one.
+	IsPartial bool
+	// ProbeEnd is nil if more is known to follow. Otherwise it runs without the mutex once another call waits for the
+	// handle, and calls EndAppend as soon as the call has ended.
+	ProbeEnd func()
+}
+
+// AppendBytes is an O_APPEND write.
+func (f *File) AppendBytes(caller Caller, data []byte, options AppendOptions) error {
 	s, h := f.session, f.handle
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -63,9 +75,14 @@ func (f *File) AppendBytes(caller Caller, data []byte, isPartial bool) error {
 	}
 	err = h.appendPart(caller, data)
 	switch {
-	case err == nil && isPartial && call == nil:
-		h.beginAppendCall(caller)
-	case err == nil && isPartial:
+	case err == nil && options.IsPartial:
+		if call == nil {
+			h.beginAppendCall(caller)
+		}
+		h.writing.call.probeEnd = options.ProbeEnd
+		if len(h.turn.waiters) > 0 {
+			h.probeAppendCall()
+		}
 	case call != nil:
 		h.endAppendCall(caller)
 	default:
@@ -110,6 +127,20 @@ func (h *openHandle) beginAppendCall(caller Caller) {
 		} else if h.writing.call == call {
 			h.endAppendCall(caller)
 		}
+	})
+}
+
+// probeAppendCall precedes a wait for the turn, which a call that has already ended can still have.
+func (h *openHandle) probeAppendCall() {
+	s, call := h.session, h.writing.call
+	if call == nil || call.probeEnd == nil || call.isProbing {
+		return
+	}
+	call.isProbing = true
+	probeEnd := call.probeEnd
+	s.runInBackground(func() {
+		s.runUnlocked(probeEnd)
+		call.isProbing = false
 	})
 }
 

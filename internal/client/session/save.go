@@ -92,7 +92,6 @@ func (f *File) StageDraft(caller Caller) error {
 func (f *File) saveFor(options *saveOptions) error {
 	f.session.mutex.Lock()
 	defer f.session.mutex.Unlock()
-	f.handle.endAppendCall(options.caller)
 	return f.handle.finishCall(options.caller, f.handle.save(f.session.remote.NewCallContext(), options))
 }
 
@@ -162,6 +161,7 @@ func (h *openHandle) hasWrites() bool { return h.hasChanges() && h.HasWrites() &
 
 // beginTurn takes the turn of h, and settles a save that has timed out. After a success h is not Saving or Failed.
 func (h *openHandle) beginTurn(ctx context.Context) error {
+	h.probeAppendCall()
 	err := h.session.takeTurn(ctx, &h.turn)
 	if err != nil {
 		return err
@@ -194,6 +194,7 @@ func (h *openHandle) dropPendingSave() {
 
 // save succeeds for a handle that has been closed meanwhile. Its own close has saved it, or has reported the loss.
 func (h *openHandle) save(ctx context.Context, options *saveOptions) error {
+	h.endAppendCall(options.caller)
 	err := h.beginTurn(ctx)
 	if err == nil {
 		err = h.saveInTurn(ctx, options)

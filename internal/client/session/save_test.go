@@ -184,6 +184,7 @@ func checkPreview(f *fixture) {
 // Each line is one call of two parts.
 func checkConcurrentAppends(f *fixture) {
 	const lineCount = 50
+	partial := AppendOptions{IsPartial: true}
 	hosts := []*host{f.addHost(), f.addHost()}
 	hosts[0].saveFile("log", "start\n")
 	var appenders sync.WaitGroup
@@ -195,8 +196,8 @@ func checkConcurrentAppends(f *fixture) {
 		}
 		appenders.Go(func() {
 			for line := range lineCount {
-				assert.NoError(f.t, appender.AppendBytes(caller, fmt.Appendf(nil, "%d:", index), true))
-				assert.NoError(f.t, appender.AppendBytes(caller, fmt.Appendf(nil, "%d\n", line), false))
+				assert.NoError(f.t, appender.AppendBytes(caller, fmt.Appendf(nil, "%d:", index), partial))
+				assert.NoError(f.t, appender.AppendBytes(caller, fmt.Appendf(nil, "%d\n", line), AppendOptions{}))
 			}
 			assert.NoError(f.t, appender.Flush(caller, FlushOptions{}))
 		})

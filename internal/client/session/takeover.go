@@ -34,16 +34,15 @@ func (s *Session) NewState() State {
 	return State{session: s, remote: s.remote.NewState(), readsSeed: reads.GetSeed()}
 }
 
-// HasSplitAppend reports whether a handle waits for the next part of an O_APPEND call.
-func (s *Session) HasSplitAppend() bool {
+// ProbeSplitAppends reports whether a handle waits for the next part of an O_APPEND call, and starts its ProbeEnd.
+func (s *Session) ProbeSplitAppends() (hasCall bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for h := range s.dirty {
-		if h.writing.call != nil {
-			return true
-		}
+		h.probeAppendCall()
+		hasCall = hasCall || h.writing.call != nil
 	}
-	return false
+	return hasCall
 }
 
 // Suspend blocks all calls and background work until resume. callCount is the number of calls that the front end has

@@ -106,8 +106,10 @@ func (s *server) needsDirectIO(opened *description) bool {
 	switch {
 	case !target.isShowingFile(opened.file), failpoint.IsDisabled(failpoint.SnapshotReads):
 		return true
-	case opened.isWritable() && flags&syscall.O_APPEND != 0: // The kernel splits a cached write at a page boundary.
-		return true
+	case opened.isWritable() && flags&syscall.O_APPEND != 0:
+		// A cached append can be at another offset in the kernel's page than in the file. That is harmless if nobody
+		// can read the page before the FSYNC that drops it, and that FSYNC marks the end of the call.
+		return flags&syscall.O_DSYNC == 0 || flags&syscall.O_WRONLY == 0 || s.config.SharesOpens
 	case flags&syscall.O_ACCMODE != syscall.O_WRONLY && !s.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP):
 		return false
 	case s.device.GetRingPosition() != fusedev.RingPositionAdvances: // An io_uring could repeat its offsets.

@@ -28,6 +28,8 @@ type fileState struct {
 	reservation *reservation
 	mount       mountRecord
 	pages       pageState
+	// appender does not require server.mutex.
+	appender atomic.Pointer[appender]
 }
 
 // fileNodes is what the nodes of one file share.

@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
+	"duplexfs.dev/duplexfs/internal/mount/fusedev"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
@@ -52,6 +53,9 @@ func (l *lookup) leadsToOpen() bool {
 func (l *lookup) isPathOpen() bool { return l.openFlags&(unix.O_PATH|unix.O_DIRECTORY) == unix.O_PATH }
 
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if fusedev.IsPrivateName(name) {
+		return s.lookupProbedNode(header, out)
+	}
 	if code := s.checkSquashedAccess(header, header.NodeId, fuse.X_OK); !code.Ok() {
 		return code
 	}

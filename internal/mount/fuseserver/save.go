@@ -11,7 +11,7 @@ import (
 func (s *server) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	header, opened := &input.InHeader, s.getDescription(input.Fh)
 	syncer, thread := newCaller(header, 0), getThread(header)
-	opened.file.EndAppend(syncer)
+	opened.node.endAppendCall(appender{})
 	s.getPageCopies(opened).dropWrittenPages(func(offset, length uint64) {
 		s.device.InvalidateRange(input.NodeId, offset, length)
 	})

@@ -30,11 +30,20 @@ func (s *server) findAttributeTarget(header *fuse.InHeader) *attributeTarget {
 	return target
 }
 
+// findChangedTarget is findAttributeTarget for a change, which holds the lock of the kernel's inode.
+func (s *server) findChangedTarget(header *fuse.InHeader) *attributeTarget {
+	s.mutex.Lock()
+	changed := s.nodes[header.NodeId]
+	s.mutex.Unlock()
+	changed.endAppendCall(appender{})
+	return s.findAttributeTarget(header)
+}
+
 func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	if code := s.checkSquashedChange(input); !code.Ok() {
 		return code
 	}
-	target := s.findAttributeTarget(&input.InHeader)
+	target := s.findChangedTarget(&input.InHeader)
 	stat, request := target.stat, newAttributeRequest(input, &target.stat)
 	size, truncates := input.GetSize()
 	var err error

@@ -89,7 +89,7 @@ func (s *server) needsMoreRequests() bool {
 	for range sizeProbes.Range {
 		return true
 	}
-	return s.device.HasOwnCall() || s.session.HasSplitAppend()
+	return s.session.ProbeSplitAppends() || s.device.HasOwnCall()
 }
 
 // transferState leaves all mutexes locked if it returns nil. The requests have been waiting since startTime.

@@ -2,21 +2,13 @@ package fuseserver
 
 import (
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/client/session"
-	"duplexfs.dev/duplexfs/internal/mount/caller"
-	"duplexfs.dev/duplexfs/internal/mount/fusedev"
-	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
-
-// maxUnknownWriteDuration bounds the delay of saves by consecutive calls of unknown length that each fill their
-// last request.
-const maxUnknownWriteDuration = 10 * time.Second
 
 func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	header, opened := &input.InHeader, s.getDescription(input.Fh)
@@ -24,6 +16,7 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		return uint32(len(data)), s.convertError(s.writeBack(opened, data, input.Offset))
 	}
 	writer := newCaller(header, 0)
+	opened.node.endAppendCall(appender{opened.file, writer.Task})
 	if input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 		writer.LockOwner = opened.convertOwner(input.LockOwner)
 		defer s.finishDirectWrite(input, opened, opened.file.GetStatus().Advances)
@@ -50,10 +43,14 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 func (s *server) writeBytes(input *fuse.WriteIn, opened *description, writer session.Caller, data []byte) (err error) {
 	// An FSYNC follows a cached write with O_DSYNC, but not a direct one.
 	appends, isSynchronous := isAppend(input, opened), opened.isDirect && input.Flags&syscall.O_DSYNC != 0
-	isPartial := (appends || isSynchronous) && opened.expectsNextPiece(input, isSynchronous)
+	isPartial, isKnown := false, true
+	if appends || isSynchronous {
+		isPartial, isKnown = opened.expectsNextPiece(input)
+		isPartial = isPartial && (isKnown || !isSynchronous) // What can be the last piece is saved before its reply.
+	}
 	switch {
 	case appends:
-		err = opened.file.AppendBytes(writer, data, isPartial)
+		err = s.appendBytes(opened, writer, data, isPartial, isKnown)
 	case isAppendAtOldSize(input, opened, writer):
 		err = s.writeAtEnd(input, opened, writer, data)
 	default:
@@ -98,40 +95,6 @@ func (s *server) writeAtEnd(input *fuse.WriteIn, opened *description, writer ses
 	return opened.file.WriteAt(writer, data, opened.file.GetStat().Size)
 }
 
-// splitWrite is a system call of which the kernel is about to send another piece. An append must not be split by
-// another writer's bytes, nor a synchronous write by its own saves.
-type splitWrite struct {
-	thread caller.Thread
-	// length is that of the whole call, or 0 if it is unknown.
-	start, length, nextOffset uint64
-	// startTime is on clock.Now.
-	startTime time.Duration
-}
-
-// expectsNextPiece reports whether input is not the last request of its system call. If the length of the call is
-// unknown, a full request is taken to have a successor, unless isSynchronous: it must then be saved before its reply.
-func (d *description) expectsNextPiece(input *fuse.WriteIn, isSynchronous bool) bool {
-	running, size := d.splitWrite.Swap(nil), uint64(input.Size)
-	// The kernel ends a request after a number of pages, and each buffer of a writev takes one, however short it is.
-	if size < fusedev.MaxTransferBytes/pageBytes {
-		return false
-	}
-	thread := getThread(&input.InHeader)
-	call := splitWrite{thread, input.Offset, thread.GetWriteLength(), input.Offset + size, clock.Now()}
-	if running != nil && running.thread == thread && running.length == call.length &&
-		running.nextOffset == input.Offset {
-		call.start, call.startTime = running.start, running.startTime
-	}
-	isPartial := call.nextOffset < call.start+call.length
-	if call.length == 0 && !isSynchronous {
-		isPartial = size > fusedev.MaxTransferBytes-pageBytes && clock.Now()-call.startTime < maxUnknownWriteDuration
-	}
-	if isPartial {
-		d.splitWrite.Store(new(call))
-	}
-	return isPartial
-}
-
 // finishDirectWrite precedes the reply to a direct WRITE. advances is the handle's value before it.
 func (s *server) finishDirectWrite(input *fuse.WriteIn, opened *description, advances handle.AdvanceCounts) {
 	target, end := opened.node, input.Offset+uint64(input.Size)
@@ -160,6 +123,7 @@ func (s *server) recordKernelSize(opened *description, size uint64) {
 func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
 	header, opened := &input.InHeader, s.getDescription(input.Fh)
 	writer, end := newCaller(header, 0), input.Offset+input.Length
+	opened.node.endAppendCall(appender{})
 	mode := input.Mode &^ unix.FALLOC_FL_KEEP_SIZE
 	if mode != 0 && mode != unix.FALLOC_FL_PUNCH_HOLE && mode != unix.FALLOC_FL_ZERO_RANGE {
 		return fuse.ENOTSUP

@@ -95,6 +95,9 @@ func (s *server) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string
 }
 
 func (s *server) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	if finishLockProbe(header) {
+		return fuse.ENOTSUP
+	}
 	change := &protocol.AttributeChange{Attribute: model.ExtendedAttribute{Name: name}, Remove: true}
 	return s.changeExtendedAttribute(header, change)
 }
@@ -109,7 +112,7 @@ func (s *server) changeExtendedAttribute(header *fuse.InHeader, change *protocol
 	if code := s.checkSquashedAccess(header, header.NodeId, fuse.W_OK); !code.Ok() {
 		return code
 	}
-	target := s.findAttributeTarget(header)
+	target := s.findChangedTarget(header)
 	stat, err := s.setAttributes(target, &protocol.SetAttributesRequest{Extended: change})
 	code := s.convertError(err)
 	switch code {
