@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -89,7 +90,13 @@ func (p *mountProcess) continueMount(
 	if err != nil {
 		return fmt.Errorf("take over %s: %w", directory, err)
 	}
-	return p.serveMount(ctx, func() {
+	// The sender of an earlier signal has meant to stop the takeover, which is too late, and not the mount.
+	servingCtx, stop := signal.NotifyContext(context.WithoutCancel(ctx), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	if ctx.Err() != nil {
+		slog.Warn("a signal came too late to stop the takeover: send another to end the mount")
+	}
+	return p.serveMount(servingCtx, func() {
 		onReady()
 		predecessor.Dismiss()
 		go p.serveDebugAddress(debugHandler) // ends at the latest after predecessorExitTimeout
@@ -137,9 +144,15 @@ func (p *mountProcess) takeOver(ctx context.Context, directory string) (*takeove
 	checkOffer := func(offer *takeover.Offer) error { return p.checkOffer(ctx, offer) }
 	err = predecessor.TakeOver(ctx, checkOffer, func(state objectgraph.Graph) (err error) {
 		resume, err = p.mount.Restore(directory, p.options.kernel, state)
+		if err == nil {
+			p.prepareServing()
+		}
 		return err
 	})
 	if err != nil {
+		if p.stopWatchdog != nil {
+			p.stopWatchdog()
+		}
 		return nil, err
 	}
 	resume()

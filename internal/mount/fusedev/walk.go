@@ -50,10 +50,8 @@ func IsPrivateName(name string) bool { return strings.HasPrefix(name, privateNam
 
 // LockPrivateFile makes the calling thread look up a private name in the mount's root, and send a REMOVEXATTR for the
 // result while it holds the lock of that inode. No notification takes that lock. Each thread has one name, which
-// bounds the entries that stay in the kernel.
+// bounds the entries that stay in the kernel. A takeover need not wait for the call, whose requests then fail.
 func (d *Device) LockPrivateFile() {
-	d.ownCallCount.Add(1)
-	defer d.ownCallCount.Add(-1)
 	path := filepath.Join(d.directory, fmt.Sprint(privateNamePrefix, unix.Gettid()))
 	_ = unix.Lremovexattr(path, "system.duplexfs_lock") // The kernel checks no permission for that namespace.
 }

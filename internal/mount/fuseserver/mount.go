@@ -61,14 +61,13 @@ func (m *Mount) GetDevice() *fusedev.Device { return m.server.device }
 // ShareClaims makes m fence the programs that have lost a lock on the earlier and concurrent mounts of identity, and
 // lets those fence its own. stop must precede the Close of the session, even after an error.
 func (m *Mount) ShareClaims(identity caller.Host) (stop func(), err error) {
-	err = m.claims.shared.Open(identity, m.server.device.GetNumber())
-	m.server.remote.SetLockDeadlineObserver(m.claims.shared.SetDeadline)
-	return m.claims.shared.Close, err
+	return m.claims.shared.Close, m.claims.shared.Open(identity, m.server.device.GetNumber())
 }
 
 // Serve answers requests until the device is unmounted or ctx ends, or fails with fusedev.ErrTakenOver.
 func (m *Mount) Serve(ctx context.Context) error {
 	s := m.server
+	s.remote.SetLockDeadlineObserver(m.claims.shared.SetDeadline)
 	s.remote.SetDirectoryObserver(s)
 	s.device.SetCachedLookup(s.answerLeasedLookup)
 	return s.device.Serve(ctx, m.versions, fuse.MountOptions{

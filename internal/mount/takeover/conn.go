@@ -3,12 +3,12 @@
 //
 //  1. The successor connects. The predecessor sends its Offer, and the successor checks that and sends a request.
 //  2. The predecessor suspends itself, and sends its state as a memory file, with the descriptors that it refers to.
-//  3. The successor decodes the state without any effect, and reports that it is ready.
-//  4. The predecessor commits and never resumes. It exits once the successor reports that it serves.
+//  3. The successor decodes the state and prepares to serve, without any effect.
+//  4. The successor commits by sealing the memory file. The predecessor exits once it hears that the successor serves.
 //
-// Invariant: at most one of them serves. The predecessor empties the memory file before it resumes. So if the
-// connection ends after step 3 and that file still has the state, the predecessor has died while suspended, and the
-// successor continues.
+// Invariant: at most one of them serves. The predecessor resumes only after it has emptied the memory file, and the
+// successor continues only if it has sealed that file with its content. The kernel lets only one of those succeed, so
+// no message decides the outcome, and either process can die or pause at any time.
 package takeover
 
 import (
@@ -25,7 +25,7 @@ import (
 
 const (
 	// Format is the version of the messages and of the state's encoding. The fields of the state can change without it.
-	Format = 1
+	Format = 2
 	// maxDescriptorCount is the kernel's limit for one message.
 	maxDescriptorCount = 253
 	maxMessageBytes    = 64 << 10
@@ -43,7 +43,6 @@ const (
 	// stepDescriptors carries some of the descriptors of the state, and stepState the memory file.
 	stepDescriptors step = "descriptors"
 	stepState       step = "state"
-	stepReady       step = "ready"
 	stepCommit      step = "commit"
 	stepServing     step = "serving"
 	stepFailure     step = "failure"

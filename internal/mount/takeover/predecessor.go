@@ -33,7 +33,10 @@ type Listener struct{ socket *net.UnixListener }
 // Listen returns the Listener of the mount with the st_dev device.
 func Listen(device uint64) (*Listener, error) {
 	socket, err := net.ListenUnix("unixpacket", &net.UnixAddr{Name: getAddressPrefix(device) + rand.Text()})
-	return &Listener{socket}, err
+	if err != nil {
+		return nil, err
+	}
+	return &Listener{socket}, nil
 }
 
 // Serve handles one successor at a time. It returns when ctx ends, or one has taken mount over.
@@ -94,20 +97,15 @@ func (l *Listener) serveSuccessor(ctx context.Context, successor *conn, mount Mo
 	return nil
 }
 
-// transferState returns nil if it has committed.
-func (c *conn) transferState(state objectgraph.Graph, timeout time.Duration) (err error) {
+// transferState returns nil if the successor has committed.
+func (c *conn) transferState(state objectgraph.Graph, timeout time.Duration) error {
 	_ = c.SetDeadline(time.Now().Add(timeout))
-	descriptor, err := unix.MemfdCreate("duplexfs-takeover", unix.MFD_CLOEXEC)
+	descriptor, err := unix.MemfdCreate("duplexfs-takeover", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
 		return os.NewSyscallError("memfd_create", err)
 	}
 	file := os.NewFile(uintptr(descriptor), "the state")
-	defer func() {
-		if err != nil {
-			_ = file.Truncate(0) // It cannot fail for a memory file without seals.
-		}
-		file.Close()
-	}()
+	defer file.Close()
 	err = state.WriteParts(file)
 	failpoint.KillAt(failpoint.TakeoverSuspended)
 	for batch := range slices.Chunk(state.Descriptors, maxDescriptorCount) {
@@ -120,11 +118,11 @@ func (c *conn) transferState(state objectgraph.Graph, timeout time.Duration) (er
 	}
 	failpoint.KillAt(failpoint.TakeoverSent)
 	if err == nil {
-		_, err = c.awaitStep(stepReady)
+		_, err = c.awaitStep(stepCommit)
 	}
-	if err == nil {
-		err = c.sendMessage(message{Step: stepCommit})
+	if err != nil && file.Truncate(0) == nil { // Only the seal of the successor makes that fail.
+		return err
 	}
 	failpoint.KillAt(failpoint.TakeoverCommitted)
-	return err
+	return nil
 }

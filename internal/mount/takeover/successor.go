@@ -12,9 +12,13 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 	"duplexfs.dev/duplexfs/internal/platform/objectgraph"
 )
+
+var errWithdrawn = errors.New("the mount has stopped waiting for this process")
 
 // Predecessor is the process that serves a mount. If a method fails, that process continues, unless it has died.
 type Predecessor struct{ conn *conn }
@@ -47,7 +51,7 @@ func Dial(device uint64) (*Predecessor, error) {
 func (p *Predecessor) GetPID() int { return int(p.conn.peerPID) }
 
 // TakeOver returns nil once p can no longer serve. checkOffer runs while it still does, and restore while it is
-// suspended, so that must have no effect on the mount or the gateways. ctx ends only the wait for the state.
+// suspended, so that must have no effect on the mount or the gateways. If ctx ends before the commit, p continues.
 func (p *Predecessor) TakeOver(
 	ctx context.Context, checkOffer func(*Offer) error, restore func(objectgraph.Graph) error,
 ) (err error) {
@@ -66,7 +70,7 @@ func (p *Predecessor) TakeOver(
 	failpoint.KillAt(failpoint.TakeoverReceived)
 	err = state.ReadParts(io.NewSectionReader(file, 0, math.MaxInt64))
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = errors.New("the mount has stopped waiting for this process")
+		err = errWithdrawn
 	}
 	if err == nil {
 		err = restore(state)
@@ -74,13 +78,30 @@ func (p *Predecessor) TakeOver(
 	if err != nil {
 		return fmt.Errorf("read the state of the mount: %w", err)
 	}
-	_ = p.conn.sendMessage(message{Step: stepReady}) // After a failure the next read tells why.
-	_, err = p.conn.awaitStep(stepCommit)
-	if err != nil && !p.hasDiedSuspended(file) {
+	failpoint.KillAt(failpoint.TakeoverPrepared)
+	err = context.Cause(ctx)
+	if err == nil {
+		err = sealState(file)
+	}
+	if err != nil {
 		return err
 	}
 	failpoint.KillAt(failpoint.TakeoverAccepted)
+	_ = p.conn.sendMessage(message{Step: stepCommit}) // The predecessor can have died.
 	return nil
+}
+
+// sealState is the commit. It fails if the predecessor has emptied file.
+func sealState(file *os.File) error {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK)
+	if err != nil {
+		return os.NewSyscallError("fcntl", err)
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	if err == nil && size == 0 {
+		return errWithdrawn
+	}
+	return err
 }
 
 // requestState returns the descriptors of the state, and the file with its data.
@@ -112,13 +133,6 @@ func (p *Predecessor) requestState(checkOffer func(*Offer) error) (state objectg
 		err = busyErr
 	}
 	return state, nil, err
-}
-
-// hasDiedSuspended follows a failure of the wait for the commit. file has the state.
-func (p *Predecessor) hasDiedSuspended(file *os.File) bool {
-	_, _ = io.Copy(io.Discard, p.conn) // A predecessor that resumes also ends the connection, after it has emptied file.
-	info, err := file.Stat()
-	return err == nil && info.Size() > 0
 }
 
 // Dismiss follows a takeover, and lets p exit.

@@ -5,6 +5,7 @@ package failpoint
 import (
 	"os"
 	"syscall"
+	"time"
 )
 
 var disabled = Mechanism(os.Getenv("DUPLEXFS_FAILPOINT"))
@@ -17,5 +18,9 @@ func KillAt(step Step) {
 	if step == Step(disabled) {
 		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 		select {}
+	}
+	if step+TerminationSuffix == Step(disabled) {
+		_ = syscall.Kill(os.Getpid(), syscall.SIGTERM)
+		time.Sleep(200 * time.Millisecond) // The handlers of the signal run in other goroutines.
 	}
 }

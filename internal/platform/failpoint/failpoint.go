@@ -17,11 +17,15 @@ const (
 // Step names a point at which a test build kills itself, if DUPLEXFS_FAILPOINT has that name.
 type Step string
 
+// TerminationSuffix after the name of a Step selects SIGTERM instead of SIGKILL.
+const TerminationSuffix = "-sigterm"
+
 // The steps of a takeover. The first three are those of the predecessor.
 const (
 	TakeoverSuspended Step = "takeover-suspended"
 	TakeoverSent      Step = "takeover-sent"
 	TakeoverCommitted Step = "takeover-committed"
 	TakeoverReceived  Step = "takeover-received"
+	TakeoverPrepared  Step = "takeover-prepared"
 	TakeoverAccepted  Step = "takeover-accepted"
 )
