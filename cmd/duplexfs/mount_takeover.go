@@ -90,17 +90,30 @@ func (p *mountProcess) continueMount(
 	if err != nil {
 		return fmt.Errorf("take over %s: %w", directory, err)
 	}
-	// The sender of an earlier signal has meant to stop the takeover, which is too late, and not the mount.
-	servingCtx, stop := signal.NotifyContext(context.WithoutCancel(ctx), syscall.SIGINT, syscall.SIGTERM)
-	defer stop()
-	if ctx.Err() != nil {
-		slog.Warn("a signal came too late to stop the takeover: send another to end the mount")
-	}
+	servingCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
 	return p.serveMount(servingCtx, func() {
 		onReady()
+		// The sender of an earlier signal has meant to stop the takeover, which is too late, and not the mount.
+		flushSignals()
+		signaled, stop := signal.NotifyContext(servingCtx, syscall.SIGINT, syscall.SIGTERM)
+		context.AfterFunc(signaled, func() {
+			stopServing()
+			stop()
+		})
+		if ctx.Err() != nil {
+			slog.Warn("a signal came too late to stop the takeover: send another to end the mount")
+		}
 		predecessor.Dismiss()
 		go p.serveDebugAddress(debugHandler) // ends at the latest after predecessorExitTimeout
 	})
+}
+
+// flushSignals returns once package signal has passed on each signal that this process has received.
+func flushSignals() {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGTERM)
+	signal.Stop(signals)
 }
 
 // serveDebugAddress starts a server that ends with this process. The previous process can still have the address.

@@ -1,30 +1,47 @@
 # One O_APPEND call was split by another writer
 
-mount/01 = history/11, found by the independent tests of the mount and of histories. Records of 2 MiB, or of 300 buffers, had another process's bytes inside them.
+Records of 2 MiB, or of 300 buffers, had another process's bytes inside them. The independent tests of the mount and of
+histories found it.
 
-**Cause.** The kernel splits a call after 256 pages or buffers, and a save could come between two requests.
+**Cause.** The kernel splits a call after 256 pages or buffers, and a save could come between two requests. A request
+has no buffer count and no mark of the call's end, so any request of 256 bytes or more can be a piece.
 
-**Fix.** For a request of at least 256 bytes, the mount reads the call's length from `/proc/TID/syscall`. If more follows, the first request keeps the handle's operation mutex
-until the last, or for 2 s without another. `O_SYNC` saves after the last.
+## A call of known length
 
-A root mount without `CAP_SYS_PTRACE`, as in a default container, reads both with the caller's file system ids, unless Yama forbids it or the caller may not dump core.
+The mount reads the length from `/proc/TID/syscall`, and for `writev` and an `io_submit` of one request from the
+caller's memory. If more follows, the call keeps the handle's turn until its last request, or for 2 s without another.
+`O_SYNC` saves after the last.
 
-For an `io_submit` of one request, it reads that from the caller's memory.
-The length is unknown if the mount may not trace the caller, and for io_uring and an `io_submit` of several requests. A request of a full 256 pages then counts as continued, until a shorter one,
-the thread's `fsync` or `close`, 2 s without another, or 10 s in all.
+## A call of unknown length
 
-**Still open.** A request has no buffer count, so a call of unknown length with over 256 short buffers can be split: `TestKnownBugVectoredAppendOfUntraceableWriterIsSplit`.
-So can a synchronous one, each of whose requests may be the last.
-Any request of 256 bytes or more can be such a piece, and the kernel does not report the end of a call. To wait after each would delay every other appender of the file, and still be a guess.
-Two other ways were rejected from reading. The count of write calls in `/proc/TID/io` shows the end of a `writev` under Yama, but never changes for io_uring or `io_submit`, whose appends would then each wait 2 s.
-A request of 2,048 pages would hold every `writev` of 1 MiB, but the kernel allows 256 unless the administrator raises `fs.fuse.max_pages_limit`.
+The length is unknown if the mount may not trace the caller, and for io_uring and an `io_submit` of several requests.
 
-**Cost.** One read of `/proc` per such append, and one of the caller's memory for `writev`. The time was not measured.
-With the caller's ids, an append of 300 bytes took 430 to 460 µs instead of 150 to 160 µs, in three runs each on a saturated machine.
-An append of unknown length that ends with a full request is published up to 2 s late, and a series of them up to 12 s. That exceeds the promised 250 ms, and is accepted because a split record is worse.
+| Option | Result |
+|---|---|
+| Count a request of 256 full pages as continued, for up to 10 s | The first fix. It split each `writev` of over 256 short buffers, and published whole mebibytes up to 12 s late |
+| Wait after each request of 256 bytes | Delays every other appender, and is still a guess. Not built |
+| The count of write calls in `/proc/TID/io` | Never changes for io_uring, and is unreadable if the caller has a capability that the mount lacks. Not built |
+| Requests of 2,048 pages | Needs the administrator to raise `fs.fuse.max_pages_limit`. Not built |
+| A notification that waits for the inode's lock | Only those about entries take such a lock, and only of a directory or a named child. Not built |
+| **A request of the mount's own that takes the inode's lock** | Chosen |
 
-**Tests.** `TestRootMountWithoutTracingDoesNotSplitAVectoredAppend`, `TestLargeAppendOfUnknownLengthIsNotSplit`, `TestAppendOfSeveralRequestsIsNotSplit`, `TestAppendThatEndsAtBadAddressKeepsItsWrittenBytes`.
+The kernel holds the inode's lock for the whole call, whichever interface has made it. So each request that may be a
+piece keeps the turn, and the call ends when another request holds that lock. If a save needs the turn first, a thread
+of the mount looks up a private name, gets the writer's node, and calls `removexattr` on it. That request arrives between
+two calls. It costs two FUSE requests for a save, and nothing for an append.
 
-**Why no mount can close it.** Without tracing, one `writev` of 512 buffers and two of 256 send the same two requests from the same thread. Only the kernel's count of that thread's calls differs,
-and `/proc/TID/io` has none for io_uring and `io_submit`, and is unreadable for a process that may not dump core. For the remaining callers under Yama that count would work, at one read of `/proc`
-for each append of 256 bytes and a poll before each other writer's append. That was not built. A mount that runs as root is not affected for `write` and `writev`.
+A synchronous direct append must be saved before the reply to its last request, which no later request can arrange.
+So a write-only `O_SYNC` appender uses the page cache, after which the kernel sends an `FSYNC`.
+
+**Wrong guess.** An earlier version of this entry said that no mount can close the bug, because one `writev` of 512
+buffers and two of 256 send the same requests. They do, but only the two release the lock in between.
+
+**Limits.** A synchronous call of unknown length is still saved piece by piece if it bypasses the page cache: with
+`RWF_DSYNC`, `O_RDWR` or shared opens. Those pages could be read at an offset that a merge then changes. A mount that
+cannot reach its own mount point, as after `umount -l`, cannot take the lock. If the thread that needs the save holds
+the lock of the inode or of the root directory, as in a rename by another thread of the writer, it waits 2 s.
+
+**Tests.** `TestVectoredAppendOfUntraceableWriterIsNotSplit` failed in all four cases before, in two of two runs.
+The differential test passed its 600 programs with a build that takes the length of every append for unknown.
+Also `TestLargeAppendOfUnknownLengthIsNotSplit`, `TestAppendOfSeveralRequestsIsNotSplit`,
+`TestUntraceableWriterAppendsThroughTakeovers` and `TestAppendThatEndsAtBadAddressKeepsItsWrittenBytes`.

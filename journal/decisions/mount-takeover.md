@@ -14,7 +14,7 @@ other descriptors over a Unix socket. The lease continues with its request slots
 | Requests that arrive meanwhile | They stay in the kernel. One batch is read only while running work can depend on one: a notification, a walk or a split append | Reading and queueing all of them needs a second ordering of `RELEASE` and `FORGET`. `FUSE_NOTIFY_RESEND` needs Linux 6.9 |
 | Running requests | They finish within 0.6 s, or the attempt is repeated | Repeating them in the new process is unsafe for anything that has half happened |
 | Blocked lock requests | The new process repeats the request's bytes, and waits under the same waiter id | A withdrawal and a new request lose the position in the queue |
-| The commit | The old process empties the memory file before it resumes. So the end of the connection tells the new one whether the old one died while suspended | An abort message can fail to be sent. A check that the old process is dead accepts a stale state if it resumed and died later |
+| The commit | The new process seals the memory file with the state against shrinking, and the old one empties it before it resumes. The kernel lets only one succeed | A message can fail to be sent, or reach a process that has died. A check that the old process is dead accepts a stale state if it resumed and died later |
 | The address | An abstract socket with the device number and a random suffix, found in `/proc/net/unix` | A fixed name can be taken by another user. A file in the runtime directory depends on the environment |
 | Who may take over | Only the mount's own user | Root over another user's mount would trust that user's state, which names paths and descriptors |
 | What a process has read | Kept, up to 2^18 entries. The hash became XXH64, whose seed can be passed on | Dropping it turns certain races into retained copies, and makes needless ones for every running editor |
@@ -47,7 +47,25 @@ absence gains nothing measurable for many small objects, although it had a third
 - A recall of a directory goes to the old process's connection, so a rename or removal of one waits out its lease, up to 1 s. Under takeovers every 30 ms,
   130 of 3,184 attempts were repeated for a waiting `rmdir`.
 
+## Signals to the new process
+
+At first the old process committed by a message, and the new one then started its watchdog and opened its registry and
+its socket. Now it does all that before it commits. SIGTERM stops the takeover until the commit, and is then ignored
+until the new process has announced itself. A harness sent a signal at a random time before that announcement, on an
+idle mount and four cores of a loaded machine. The builds alternated.
+
+| Mounts that ended | Commit by a message | Commit by the seal |
+|---|---|---|
+| SIGKILL | 15 and 13 of 150 | 1 and 0 of 150 |
+| SIGTERM | 14 and 13 of 150 | 2 and 2 of 150 |
+| SIGTERM, if Go's queue of signals is emptied before they count again | | 0 and 1 of 250 |
+
+In that last case the announcement had appeared by the time that `kill` returned. A kill after the commit is the crash
+of the process that serves: the old one cannot continue, because the new one may have changed something.
+
+`TestMountOfAnotherUserThanRootIsTakenOver` takes a mount of `fusermount3` over three times. It found no bug.
+
 ## Open
 
-The new process's kill between the commit and its first read, about 10 ms, ends the mount like any crash. The pending walk after a directory's move, and the host's
+The pending walk after a directory's move, and the host's
 second report of a queued check, are dropped. Nothing yet decodes a state that a released build has written, because there is none.

@@ -28,10 +28,3 @@ func TestKnownFlockOutlastsItsLastClose(t *testing.T) {
 	require.NoError(t, host.SetBlockedPeers(t.Context(), nil, nil))
 	devclustertest.ExpectViolation(t, "K7", violation)
 }
-
-// The split depends on the order of concurrent requests, so this test only logs.
-func TestKnownBugVectoredAppendOfUntraceableWriterIsSplit(t *testing.T) {
-	f := e2e.StartClusterWithoutTracing(t)
-	devclustertest.LogViolation(t, "mount/01", f.CheckConcurrentAppends([]int{0, 0}, 12000, 100, `
-def append_record(descriptor, letter): return os.writev(descriptor, [letter * 20] * 600)`))
-}
