@@ -1,11 +1,15 @@
 package nfsclient
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"math"
 	"strings"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"duplexfs.dev/duplexfs/internal/gateway/nfs/oncrpc"
 )
 
 // PutHandle returns the operation that makes handle the current one. nil stands for the root.
@@ -64,13 +68,42 @@ func (f *File) Call(ctx context.Context, operation nfsv4.NfsArgop4) (nfsv4.NfsRe
 }
 
 // ReadBytes returns up to byteCount bytes from offset.
-func (f *File) ReadBytes(ctx context.Context, offset uint64, byteCount uint32) ([]byte, error) {
-	arguments := nfsv4.Read4args{Stateid: f.StateID, Offset: offset, Count: byteCount}
-	result, err := f.Call(ctx, &nfsv4.NfsArgop4_OP_READ{Opread: arguments})
-	if err != nil {
-		return nil, err
+func (f *File) ReadBytes(ctx context.Context, offset uint64, byteCount uint32) (content []byte, err error) {
+	err = f.VisitBytes(ctx, offset, byteCount, func(data []byte) { content = bytes.Clone(data) })
+	return content, err
+}
+
+// VisitBytes is ReadBytes without a copy: data is valid during visit. The generated decoder would take more CPU than a
+// server needs for the whole request.
+func (f *File) VisitBytes(ctx context.Context, offset uint64, byteCount uint32, visit func(data []byte)) error {
+	sequence := f.Client.TakeSlot()
+	defer func() { f.Client.slots <- sequence.Opsequence }()
+	read := &nfsv4.NfsArgop4_OP_READ{Opread: nfsv4.Read4args{Stateid: f.StateID, Offset: offset, Count: byteCount}}
+	arguments := &nfsv4.Compound4args{Minorversion: 1, Argarray: []nfsv4.NfsArgop4{sequence, PutHandle(f.Handle), read}}
+	return f.Client.rpc.Call(ctx, f.Client.header, arguments, readVisitor(visit))
+}
+
+// readVisitor decodes the reply to SEQUENCE, PUTFH and READ.
+type readVisitor func(data []byte)
+
+// ReadFrom implements io.ReaderFrom for the reader of oncrpc.Conn.Call.
+func (visit readVisitor) ReadFrom(reader io.Reader) (int64, error) {
+	// These precede the data: the results of SEQUENCE, those of PUTFH, and the header and the end flag of READ.
+	const resultBytes = 44 + 8 + 12
+	input := reader.(*oncrpc.Decoder)
+	result := nfsv4.Nfsstat4(input.ReadUint32())
+	if result != nfsv4.NFS4_OK {
+		return 0, StatusError(result)
 	}
-	return result.(*nfsv4.NfsResop4_OP_READ).Opread.(*nfsv4.Read4res_NFS4_OK).Resok4.Data, nil
+	input.ReadOpaque(oncrpc.MaxRecordBytes) // the tag
+	input.ReadUint32()                      // the number of results
+	input.ReadFixed(resultBytes)
+	data := input.ReadOpaque(oncrpc.MaxRecordBytes)
+	if input.HasFailed || len(input.Bytes) > 0 {
+		return 0, oncrpc.ErrMalformed
+	}
+	visit(data)
+	return 0, nil
 }
 
 // WriteBytes makes data durable at offset.

@@ -240,10 +240,12 @@ func (r *run) readBlock(ctx context.Context, w *worker, index int) error {
 }
 
 func checkBytes(ctx context.Context, file *nfsclient.File, offset uint64, expected []byte) error {
-	actual, err := file.ReadBytes(ctx, offset, uint32(len(expected)))
-	if err == nil && !bytes.Equal(actual, expected) {
-		err = fmt.Errorf("the %d bytes at offset %d differ from the %d written there",
-			len(actual), offset, len(expected))
+	var isEqual bool
+	err := file.VisitBytes(ctx, offset, uint32(len(expected)), func(actual []byte) {
+		isEqual = bytes.Equal(actual, expected)
+	})
+	if err == nil && !isEqual {
+		err = fmt.Errorf("the bytes at offset %d differ from the %d written there", offset, len(expected))
 	}
 	return err
 }
