@@ -57,6 +57,8 @@ var stressSteps = map[string]string{
 				git add file
 				git -c user.name=a -c user.email=a@example.com -c maintenance.auto=false commit --quiet -m {step}
 				git fsck --strict""")`,
+	"exerciser": `
+			Exerciser(own_name, seed + step).run_operations(200)`,
 	"fsx": `
 			run_shell(f"/tmp/{os.path.basename(os.getcwd())}-fsx -q -P /tmp -S {seed + step} -N 500 {own_name}")`,
 }
@@ -84,7 +86,7 @@ func TestProgramsSurviveTakeovers(t *testing.T) {
 	stepCounts := map[string]int{}
 	for index, h := range hosts {
 		for name, body := range stressSteps {
-			if name == "fsx" && (*fsxPath == "" || index == 0) || name == "git" && index == 1 {
+			if name == "fsx" && (*fsxPath == "" || index == 0) || (name == "git" || name == "exerciser") && index == 1 {
 				continue
 			}
 			program, source := h.startProcess(), fmt.Sprintf(`
@@ -93,6 +95,7 @@ func TestProgramsSurviveTakeovers(t *testing.T) {
 		while time.monotonic() < end_time:%s
 			step += 1
 		print(step)`, seed, name, index, stressDuration.Seconds(), body)
+			program.runSource(exerciserSource)
 			programs.Go(func() {
 				output, err := program.trySource(source)
 				assert.NoError(t, err, "%s on host %d at %s", name, index, time.Now().Format(time.TimeOnly))

@@ -112,38 +112,6 @@ func TestNameOperations(t *testing.T) {
 	require.EqualValues(t, 7, info.ModTime().Unix())
 }
 
-func TestRandomOperationsMatchALocalFile(t *testing.T) {
-	f := newFixture(t)
-	f.mountHost(2).runSource(`
-		import random
-		generator, expected = random.Random(1), bytearray()
-		descriptor = os.open("file", os.O_RDWR | os.O_CREAT)
-		for step in range(300):
-			offset, data = generator.randrange(200000), generator.randbytes(generator.randrange(1, 20000))
-			match generator.choice(["write", "write", "map", "truncate", "fsync", "read", "reopen"]):
-				case "write":
-					os.pwrite(descriptor, data, offset)
-					expected.extend(bytes(max(0, offset - len(expected))))
-					expected[offset:offset + len(data)] = data
-				case "map" if offset + len(data) <= len(expected):
-					with mmap.mmap(descriptor, 0) as mapping:
-						mapping[offset:offset + len(data)] = expected[offset:offset + len(data)] = data
-				case "truncate":
-					os.ftruncate(descriptor, offset)
-					expected = expected[:offset].ljust(offset, b"\0")
-				case "fsync":
-					os.fsync(descriptor)
-					os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-				case "read":
-					assert os.pread(descriptor, 300000, 0) == expected, step
-				case "reopen":
-					os.close(descriptor)
-					descriptor = os.open("file", os.O_RDWR)
-		os.close(descriptor)
-		assert open("file", "rb").read() == expected`)
-	require.Empty(t, f.listConflictCopies())
-}
-
 func TestPermissionsFollowTheUser(t *testing.T) {
 	f := newFixture(t)
 	mounted := f.mountHost(0)
