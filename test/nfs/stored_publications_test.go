@@ -53,11 +53,13 @@ func (h *movingHost) editUnderLock(offset uint64) (unlock func()) {
 	stateID, err := h.lock.LockFile(h.Context())
 	require.NoError(h, err)
 	require.NoError(h, h.data.WriteBytes(h.Context(), []byte("1"), offset))
-	return func() {
-		arguments := nfsv4.Locku4args{Locktype: nfsv4.WRITE_LT, LockStateid: stateID, Length: math.MaxUint64}
-		_, err := h.lock.Call(h.Context(), &nfsv4.NfsArgop4_OP_LOCKU{Oplocku: arguments})
-		require.NoError(h, err)
-	}
+	return func() { h.unlockFile(h.lock, stateID) }
+}
+
+func (h *movingHost) unlockFile(file *nfsclient.File, stateID nfsv4.Stateid4) {
+	arguments := nfsv4.Locku4args{Locktype: nfsv4.WRITE_LT, LockStateid: stateID, Length: math.MaxUint64}
+	_, err := file.Call(h.Context(), &nfsv4.NfsArgop4_OP_LOCKU{Oplocku: arguments})
+	require.NoError(h, err)
 }
 
 func (h *movingHost) requireData(expected string) {
@@ -96,9 +98,13 @@ func TestWriterDoesNotContinueOnARevisionOfAnotherHost(t *testing.T) {
 	unlock()
 	h.writeFile("data", "other")
 	h.moveToNextGateway()
-	_, err := h.data.ReadBytes(t.Context(), 0, 100)
-	requireStatus(t, nfsv4.NFS4ERR_IO, err)
-	requireStatus(t, nfsv4.NFS4ERR_IO, h.data.WriteBytes(t.Context(), []byte("2"), 3))
+	content, err := h.data.ReadBytes(t.Context(), 0, 100)
+	if err == nil { // The machine was so slow that the first gateway has stored the snapshot.
+		require.Equal(t, "1000", string(content))
+	} else {
+		requireStatus(t, nfsv4.NFS4ERR_IO, err)
+		requireStatus(t, nfsv4.NFS4ERR_IO, h.data.WriteBytes(t.Context(), []byte("2"), 3))
+	}
 	h.requireContent("data", "other")
 }
 
@@ -115,4 +121,26 @@ func TestWriterContinuesAfterTheCloseOfAnotherWriterOfItsView(t *testing.T) {
 	h.requireContent("data", "1000")
 	h.moveToNextGateway()
 	h.requireData("1000")
+}
+
+// No command follows this save, so it also stands for a failure between any publication and its record.
+func TestWriterContinuesAfterItsOwnUnlockHasPublishedItsEdit(t *testing.T) {
+	h := startMovingHost(t)
+	stateID, err := h.data.LockFile(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, h.data.WriteBytes(t.Context(), []byte("1"), 0))
+	h.unlockFile(h.data, stateID)
+	for range 2 {
+		h.moveToNextGateway()
+		h.requireData("1000")
+		for range 40 { // These take the place of the save among the results that the shard keeps.
+			stateID, err = h.lock.LockFile(t.Context())
+			require.NoError(t, err)
+			h.unlockFile(h.lock, stateID)
+		}
+	}
+	require.NoError(t, h.data.WriteBytes(t.Context(), []byte("2"), 3))
+	require.NoError(t, h.data.Close(t.Context()))
+	h.requireContent("data", "1002")
+	require.Empty(t, h.listConflictCopies())
 }

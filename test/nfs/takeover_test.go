@@ -105,10 +105,18 @@ func TestChangedFileContinuesOnlyUnderALock(t *testing.T) {
 		assert_equal(os.read(records, 4), b"aaaa")`)
 	f.writeFile("records", "bb")
 	idle.SetTarget(f.cluster.Info.NFSAddresses[1])
-	idle.runSource(`
+	result := idle.runSource(`
 		os.stat(".")
 		os.pwrite(records, b"c", 0)
-		assert_equal(get_errno(os.fsync, records), "EIO")
+		print(get_errno(os.fsync, records))`)
+	if result == "None" { // The machine was so slow that the first gateway has stored the snapshot.
+		idle.runSource(`get_errno(os.close, records)`)
+		f.waitForConflictCopy("caaa")
+		f.requireContent("records", "bb")
+		return
+	}
+	require.Equal(t, "EIO", result)
+	idle.runSource(`
 		fcntl.lockf(records, fcntl.LOCK_EX)
 		assert_equal(os.pread(records, 4, 0), b"bb")
 		os.pwrite(records, b"d", 0)

@@ -79,10 +79,12 @@ type StoreViewsRequest struct {
 // GetShard implements Routed.
 func (r *StoreViewsRequest) GetShard() statemachine.ShardID { return r.Epoch.Home() }
 
-// AppliedCall is a change of a name of Inode.
+// AppliedCall is a change of a name of Inode, or the publication of a staged draft, whose id is then the CallID.
 type AppliedCall struct {
 	CallID uint64
 	Inode  model.InodeID
+	// Revision is 0, or has exactly the content of that draft.
+	Revision model.Revision
 }
 
 // HeldLock is one range of one owner.

@@ -10,12 +10,17 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AppliedCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.CallID)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
+		return
+	}
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
 		return
 	}
 	return
@@ -46,6 +51,14 @@ func (z *AppliedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -60,7 +73,7 @@ func (z *AppliedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AppliedCall) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Inode.Msgsize()
+	s = 1 + msgp.Uint64Size + z.Inode.Msgsize() + z.Revision.Msgsize()
 	return
 }
 
@@ -355,12 +368,17 @@ func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.More)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AppliedCalls)))
 	for za0004 := range z.AppliedCalls {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.AppliedCalls[za0004].CallID)
 		o, err = z.AppliedCalls[za0004].Inode.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "AppliedCalls", za0004, "Inode")
+			return
+		}
+		o, err = z.AppliedCalls[za0004].Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "AppliedCalls", za0004, "Revision")
 			return
 		}
 	}
@@ -568,6 +586,14 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0009--; zb0009 == 0 {
 					break
 				}
+				bts, err = z.AppliedCalls[za0004].Revision.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AppliedCalls", za0004, "Revision")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
 				for ; zb0009 > 0; zb0009-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -629,7 +655,7 @@ func (z *Inventory) Msgsize() (s int) {
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0004 := range z.AppliedCalls {
-		s += 1 + msgp.Uint64Size + z.AppliedCalls[za0004].Inode.Msgsize()
+		s += 1 + msgp.Uint64Size + z.AppliedCalls[za0004].Inode.Msgsize() + z.AppliedCalls[za0004].Revision.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0005 := range z.StoredViews {

@@ -23,9 +23,9 @@ func (f *File) SetDraftLabel(label uint64) {
 	h.draftID = cmp.Or(h.draftID, label<<draftSerialBits|uint64(h.id)%(1<<draftSerialBits))
 }
 
-// HasLabel reports whether draft is that of a File with label.
-func HasLabel(draft *protocol.Draft, label uint64) bool {
-	return draft.Request.DraftID>>draftSerialBits == label<<draftSerialBits>>draftSerialBits
+// HasLabel reports whether draftID is that of a File with label.
+func HasLabel(draftID, label uint64) bool {
+	return draftID>>draftSerialBits == label<<draftSerialBits>>draftSerialBits
 }
 
 func (h *openHandle) getDraftID() uint64 { return cmp.Or(h.draftID, uint64(h.id)) }

@@ -30,7 +30,7 @@ var (
 // acceptGrant advances the handles that the lock covers, and then records it. It requires the turn of the holder.
 func (c *lockCall) acceptGrant(reply *protocol.FileReply, isDowngrade bool) error {
 	s, h, held := c.file.session, c.file.handle, c.holder
-	ctx, wasLocked := s.remote.NewCallContext(), h.isLocked() || len(held.ranges) > 0
+	ctx, wasLocked := s.remote.NewCallContext(), h.isLocked() || len(held.ranges) > 0 || c.options.IsHeld
 	held.RecordGrant(c.request, reply) // An undo needs it too.
 	if reply.Outcome == protocol.OutcomeApplied {
 		h.inode.recordStat(reply.Location, &reply.Snapshot.Stat)
@@ -40,8 +40,8 @@ func (c *lockCall) acceptGrant(reply *protocol.FileReply, isDowngrade bool) erro
 	// A downgrade cannot be undone, and no other owner can have changed its bytes.
 	isCertain := isDowngrade && len(held.listWeakerRanges(c.lock)) == 0
 	err := h.checkGrant(ctx, reply, wasLocked)
-	var advanced []*openHandle
-	if err == nil {
+	advanced := []*openHandle{h}
+	if err == nil && !c.options.IsHeld {
 		advanced, err = c.advanceHandles(ctx, reply, wasLocked)
 	}
 	switch {

@@ -37,6 +37,8 @@ type LockOptions struct {
 	// CoversFile reports whether a byte-range lock also advances another open of the file. It is asked only if that is
 	// outdated, or another writer of the caller. If it is nil, those of the caller do.
 	CoversFile func(other *File) bool
+	// IsHeld means that an earlier Session has taken the lock for the same content, which therefore does not advance.
+	IsHeld bool
 }
 
 // TestLock returns a lock that conflicts with lock, or one with model.LockNone. The PID of a lock on another host is 0.

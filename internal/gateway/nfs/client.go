@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
@@ -60,7 +61,7 @@ type client struct {
 	core         *session.Session
 	remote       *remote.Client
 	router       *membership.Router
-	appliedCalls map[uint64]model.InodeID
+	appliedCalls map[uint64]protocol.AppliedCall
 	isConfirmed  bool
 	sessions     []*protocolSession
 

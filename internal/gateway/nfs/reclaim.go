@@ -15,7 +15,7 @@ import (
 // pages and its uncommitted writes, so a view continues only if its content is known to be what it was:
 //
 //   - A view with a draft gets that draft.
-//   - A reader with a stored snapshot gets that: see stored_views.go.
+//   - A view with a stored snapshot gets that: see stored_views.go.
 //   - Any other gets the newest revision. Unless that extends the one in its handle, or its stored publication, the
 //     view is unverified: it fails each read and write until a lock, which makes the host drop its pages.
 //   - A view that cannot be continued is lost, and fails each use. Its committed writes are in a conflict copy.
@@ -87,8 +87,8 @@ func (c *openCall) continueView(t *takeover, v *view) error {
 	case err != nil || c.mode.hasWrite() && !t.isContinuous(v.handle):
 		return errIO
 	}
-	if c.restoreStoredView(t, v) {
-		return nil
+	if stored := t.storedViews[v.handle]; stored != nil && !stored.IsPublication {
+		return c.restoreStoredView(stored, v)
 	}
 	ref, err := c.locateReclaimedFile(t)
 	if err != nil {
@@ -107,6 +107,9 @@ func (c *openCall) continueView(t *takeover, v *view) error {
 		return errStale
 	}
 	v.file = opened
+	if c.mode.hasWrite() && !v.isUnverified.Load() { // The shard soon forgets the result of the save.
+		_ = c.client.storePublication(v) // Without a record a takeover is still safe.
+	}
 	return nil
 }
 
@@ -187,7 +190,8 @@ func (c *compound) restoreLocks(l *lockState, parts []model.Lock) error {
 	flockMode := l.flockMode
 	defer func() { l.flockMode = flockMode }()
 	for _, part := range parts {
-		err := l.setLock(l.getFile(), c.user.getCaller(), part, nil)
+		part.Owner = makeOwnerID(l.owner)
+		err := l.getFile().SetLock(c.user.getCaller(), part, session.LockOptions{IsHeld: true})
 		switch {
 		case err != nil:
 			return err

@@ -140,13 +140,13 @@ func (c *compound) findAppliedCall() (inode model.InodeID, hasApplied bool, err 
 		return 0, false, err
 	}
 	for _, callID := range refused.CallIDs {
-		inode, hasApplied = c.client.appliedCalls[callID]
+		applied, hasApplied := c.client.appliedCalls[callID]
 		if hasApplied {
 			repetitionCounter.Inc()
-			break
+			return applied.Inode, true, nil
 		}
 	}
-	return inode, hasApplied, nil
+	return 0, false, nil
 }
 
 // findRepeatedCreation returns the entry at location if the earlier attempt of c has created it, and otherwise nil. If

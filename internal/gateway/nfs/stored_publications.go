@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/session"
 )
 
 // A view can publish an edit while its writers stay open, as when they unlock another file. Its handle still has the
@@ -48,9 +49,15 @@ func (c *client) storePublication(v *view) error {
 
 // addPublication returns handle with the last revision that its view is known to have reached.
 func (t *takeover) addPublication(handle fileHandle) fileHandle {
-	stored := t.storedViews[handle]
+	stored, label := t.storedViews[handle], makeDraftLabel(handle)
 	if stored != nil && stored.IsPublication {
 		handle.revision = stored.Snapshot.Stat.Revision
+	}
+	// The gateway can have failed before its record, and an unlock of the file itself makes none.
+	for _, applied := range t.appliedCalls {
+		if applied.Inode == handle.inode && session.HasLabel(applied.CallID, label) {
+			handle.revision = max(handle.revision, applied.Revision)
+		}
 	}
 	return handle
 }

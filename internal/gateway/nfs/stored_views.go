@@ -13,11 +13,12 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
-// A handle is too short for the extents of its revision, so a takeover could not continue a reader whose file has been
-// replaced. The server therefore stores the snapshot of each read-only view that two samples in a row have seen. A
+// A handle is too short for the extents of its revision, so a takeover could not continue a view whose file has been
+// replaced. The server therefore stores the snapshot of each clean view that two samples in a row have seen. A
 // short open costs nothing, and a host at most one command for each sample.
 //
-// Invariant: no reply shows the host a view whose handle has a stored snapshot of another revision.
+// Invariant: no reply shows the host a view whose handle has a stored snapshot of another revision, and no write
+// reaches a view that has one.
 
 // These bound what one host stores, and so the inventory of its lease.
 const (
@@ -81,7 +82,7 @@ func (c *client) storeViews() {
 		current := map[*view]model.Revision{}
 		var stable []*view
 		for _, v := range c.listAllViews() {
-			if v.getContent() == nil || v.getMode() != readMode {
+			if !v.isClean() || v.getMode().hasWrite() && !v.hasSavedContent() {
 				continue
 			}
 			current[v] = v.file.GetStat().Revision
@@ -112,8 +113,10 @@ func (c *client) updateStoredViews(added []*view) error {
 	}
 	possible := maps.Collect(maps.All(s.getRecords()))
 	for _, v := range added {
-		_, hasRecord := possible[v.handle]
-		if hasRecord || len(possible) >= protocol.MaxStoredViewCount || byteCount >= maxStoredBytes {
+		previous, hasRecord := possible[v.handle]
+		_, isKept := kept[v.handle]
+		isReplaceable := !hasRecord || isKept && previous.isPublication
+		if !isReplaceable || len(possible) >= protocol.MaxStoredViewCount || byteCount >= maxStoredBytes {
 			continue
 		}
 		stored := protocol.StoredView{Handle: v.handle.appendFields(nil), File: v.file.GetFileRef()}
@@ -141,30 +144,53 @@ func (c *client) isRecordCurrent(handle fileHandle, record viewRecord) bool {
 	if record.isPublication {
 		return v != nil && v.getMode().hasWrite()
 	}
-	return v != nil && v.getContent() != nil && !v.getMode().hasWrite() && v.file.GetStat().Revision == record.revision
+	return v != nil && v.isClean() && v.file.GetStat().Revision == record.revision
 }
 
-// checkStoredView follows each operation, which can have advanced or opened the view of the current file handle.
+func (v *view) isClean() bool {
+	return v.getContent() != nil && !v.isChanging.Load() && !v.file.GetStatus().IsDirty
+}
+
+// hasSavedContent is false if the writers of v have failed, have lost a race, or can have changes that only memory has.
+func (v *view) hasSavedContent() bool {
+	saved := v.file.GetSavedSnapshot().Stat
+	return saved.Inode == v.handle.inode && v.file.CanJoin(&saved) && !v.file.GetStatus().IsUnlinked
+}
+
+// checkStoredView follows each operation, which can have advanced or opened the view of the current file handle. It
+// also precedes a change of that view.
 func (c *compound) checkStoredView() error {
 	if c.client == nil {
 		return nil
 	}
 	handle := c.current.handle
 	record, isStored := c.client.viewStore.getRecords()[handle]
-	if !isStored || c.client.findView(handle) == nil || c.client.isRecordCurrent(handle, record) {
+	if !isStored {
 		return nil
 	}
-	return c.client.removeStoredView(handle)
+	v := c.client.findView(handle)
+	if v == nil || c.client.isRecordCurrent(handle, record) {
+		return nil
+	}
+	return c.client.dropStoredSnapshot(v, record.revision)
 }
 
-// removeStoredView spares the other records, since the host can have yet to reclaim their views.
-func (c *client) removeStoredView(handle fileHandle) error {
+// dropStoredSnapshot leaves the writers of v a record that they have reached revision. It spares the other records,
+// since the host can have yet to reclaim their views.
+func (c *client) dropStoredSnapshot(v *view, revision model.Revision) error {
 	s := &c.viewStore
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	kept := maps.Clone(s.getRecords())
-	delete(kept, handle)
-	request := &protocol.StoreViewsRequest{RemovedHandles: [][]byte{handle.appendFields(nil)}}
+	kept, request := maps.Collect(maps.All(s.getRecords())), &protocol.StoreViewsRequest{}
+	if v.getMode().hasWrite() {
+		revision = max(revision, kept[v.handle].revision) // Another request can have stored a publication meanwhile.
+		stored := protocol.StoredView{Handle: v.handle.appendFields(nil), IsPublication: true}
+		stored.Snapshot.Stat.Revision = revision
+		kept[v.handle], request.Added = makeViewRecord(&stored), []protocol.StoredView{stored}
+	} else {
+		delete(kept, v.handle)
+		request.RemovedHandles = [][]byte{v.handle.appendFields(nil)}
+	}
 	return c.sendStoredViews(request, kept)
 }
 
@@ -180,19 +206,18 @@ func (c *client) sendStoredViews(request *protocol.StoreViewsRequest, records ma
 		return err
 	}
 	s.records.Store(&records)
-	storedSnapshotCounter.Add(float64(len(request.Added)))
+	for _, added := range request.Added {
+		if !added.IsPublication {
+			storedSnapshotCounter.Inc()
+		}
+	}
 	return nil
 }
 
-// restoreStoredView reports whether it has given v, which is read-only, the content that the inventory has for it.
-func (c *openCall) restoreStoredView(t *takeover, v *view) bool {
-	stored := t.storedViews[v.handle]
-	// The reclaim of a lock would advance it, without the host dropping its pages.
-	isLocked := len(t.locks[v.handle.inode]) > 0
-	if stored == nil || stored.IsPublication || isLocked || c.mode != readMode ||
-		c.checkAccess(stored.Snapshot.Stat.Attributes) != nil {
-		return false
-	}
-	v.file = c.client.core.RestoreReader(c.user.getCaller(), stored.File, stored.Snapshot)
-	return true
+// restoreStoredView gives v the content that the inventory has for it.
+func (c *openCall) restoreStoredView(stored *protocol.StoredView, v *view) (err error) {
+	restored := c.client.core.RestoreReader(c.user.getCaller(), stored.File, stored.Snapshot)
+	defer restored.Close()
+	v.file, err = restored.Reopen(c.user.getCaller(), c.makeOpenOptions())
+	return err
 }

@@ -32,7 +32,7 @@ type takeover struct {
 	hasContinued atomic.Bool
 	locks        map[model.InodeID][]protocol.HeldLock
 	reservations []*namespace.Reservation
-	appliedCalls map[uint64]model.InodeID
+	appliedCalls map[uint64]protocol.AppliedCall
 	storedViews  map[fileHandle]*protocol.StoredView
 
 	mutex sync.Mutex
@@ -52,9 +52,9 @@ func fetchTakeover(transport *remote.Client, shardCount int, hasContinued bool) 
 	if t.lease.IsFenced() {
 		return t, nil
 	}
-	t.appliedCalls = map[uint64]model.InodeID{}
+	t.appliedCalls = map[uint64]protocol.AppliedCall{}
 	for _, applied := range inventory.AppliedCalls {
-		t.appliedCalls[applied.CallID] = applied.Inode
+		t.appliedCalls[applied.CallID] = applied
 	}
 	t.storedViews = map[fileHandle]*protocol.StoredView{}
 	for _, stored := range inventory.StoredViews {
@@ -94,7 +94,7 @@ func (t *takeover) takeRemains(handle fileHandle, mode openMode) (*session.Remai
 	var labelled []*protocol.Draft
 	label := makeDraftLabel(handle)
 	t.drafts = slices.DeleteFunc(t.drafts, func(candidate *protocol.Draft) bool {
-		if session.HasLabel(candidate, label) {
+		if session.HasLabel(candidate.Request.DraftID, label) {
 			labelled = append(labelled, candidate)
 		}
 		return slices.Contains(labelled, candidate)

@@ -50,6 +50,8 @@ type view struct {
 	mode atomic.Uint32
 	// isUnverified means that the host can have cached other content: see reclaim.go.
 	isUnverified atomic.Bool
+	// isChanging is set during a write or a change of the size, before the handle of the core shows that.
+	isChanging atomic.Bool
 	// The mutex of the openFile guards these. hasOnlyLockedEdits describes the revisions since that of a
 	// reclaimed handle.
 	hasOnlyLockedEdits bool

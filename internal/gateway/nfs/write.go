@@ -102,7 +102,17 @@ func (c *compound) changeContent(id nfsv4.Stateid4, change func(*view) error) er
 		return errIO
 	}
 	found.open.hasChanged = true
-	return change(found.open.view)
+	return c.changeView(found.open.view, change)
+}
+
+func (c *compound) changeView(v *view, change func(*view) error) error {
+	v.isChanging.Store(true)
+	defer v.isChanging.Store(false)
+	err := c.checkStoredView()
+	if err != nil {
+		return err
+	}
+	return change(v)
 }
 
 // changeWithoutOpen serves truncate(2), and clients that write without an open. v may be nil.
@@ -117,7 +127,7 @@ func (c *compound) changeWithoutOpen(v *view, change func(*view) error) error {
 	if v != nil {
 		err = c.user.checkOpenAccess(v.file.GetStat().Attributes, writeMode)
 		if err == nil {
-			err = change(v)
+			err = c.changeView(v, change)
 		}
 		if err != nil {
 			return err

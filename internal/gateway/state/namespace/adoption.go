@@ -222,6 +222,9 @@ func addNameChanges(reader kv.Reader, epoch model.LeaseEpoch, inventory *protoco
 			err = statemachine.NewPending(makeSlotSignal(id), "a request of the lease waits for another shard")
 		case result.Reply.Outcome != protocol.OutcomeLate:
 			applied := protocol.AppliedCall{CallID: result.CallID, Inode: result.Reply.Snapshot.Stat.Inode}
+			if result.Reply.Outcome == protocol.OutcomeApplied {
+				applied.Revision = result.Reply.Snapshot.Stat.Revision
+			}
 			inventory.AppliedCalls = append(inventory.AppliedCalls, applied)
 		}
 		return err == nil
@@ -240,6 +243,11 @@ func getCallID(command Mutation) uint64 {
 		return command.Request.CallID
 	case *RenameCommand:
 		return command.Request.CallID
+	case *SaveCommand:
+		request := &command.Request
+		if !request.IsDraftOnly() && !request.Provisional && !request.OnlyRetains && request.Resume == 0 {
+			return request.DraftID
+		}
 	}
 	return 0
 }
