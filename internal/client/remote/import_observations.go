@@ -32,6 +32,21 @@ func (t *observationTable) addObservation(added observation) {
 	t[maphash.Comparable(locationSeed, added.location)%observationSlotCount].Store(&added)
 }
 
+func (t *observationTable) addObservations(observations []observation) {
+	for _, added := range observations {
+		t.addObservation(added)
+	}
+}
+
+func (t *observationTable) listObservations() (observations []observation) {
+	for index := range t {
+		if found := t[index].Load(); found != nil {
+			observations = append(observations, *found)
+		}
+	}
+	return observations
+}
+
 func (t *observationTable) findObservation(location model.Location) *observation {
 	found := t[maphash.Comparable(locationSeed, location)%observationSlotCount].Load()
 	if found == nil || found.location != location {

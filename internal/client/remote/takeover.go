@@ -19,6 +19,8 @@ import (
 type State struct {
 	client     *Client
 	heldChunks map[chunkref.Ref]time.Duration
+	// imports and creations have the elements of importObservations, whose indexes differ between processes.
+	imports, creations []observation
 }
 
 // NewState returns the State into which that of another Client is decoded.
@@ -34,6 +36,7 @@ func (c *Client) Suspend() (state State, resume func(), err error) {
 	for ref, releaseTime := range c.heldChunks.Range {
 		state.heldChunks[ref.(chunkref.Ref)] = releaseTime.(time.Duration)
 	}
+	state.imports, state.creations = c.imports.imports.listObservations(), c.imports.creations.listObservations()
 	return state, c.background.Unlock, nil
 }
 
@@ -42,6 +45,8 @@ func (s *State) Restore() {
 	for ref, releaseTime := range s.heldChunks {
 		s.client.heldChunks.Store(ref, releaseTime)
 	}
+	s.client.imports.imports.addObservations(s.imports)
+	s.client.imports.creations.addObservations(s.creations)
 	s.client.requestRenewal()
 }
 
