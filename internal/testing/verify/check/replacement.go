@@ -58,7 +58,10 @@ func (c *checker) canReplaceSave(document *document, mutation, save *history.Ope
 	case mutation.Client == save.Client && !hasOtherOpen(document, save):
 		return true
 	}
-	return mutation.Method == history.Replace && mutation.Acquired > published
+	// A save that takes the name after the backup's rename meets the second rename, and not the unlink.
+	renamesOverSave := mutation.Method == history.Replace ||
+		mutation.Method == history.BackupReplace && canTakeNameAfter(save, mutation.SaveCall)
+	return renamesOverSave && mutation.Acquired > published
 }
 
 // canTakeNameAfter reports whether the file of save can have taken its name after start. One that was opened under

@@ -113,6 +113,11 @@ func TestLoserOfAPossibleRaceNeedsARetainedCopy(t *testing.T) {
 			b.addSave(history.Create, 1, 0)
 			b.addBlindSave(history.BackupCreate, 2)
 		},
+		"unexported save under the unlink of a backup, after the rename of a newer file": func(b *builder) {
+			b.addSave(history.Replace, 1, 0)
+			rename := b.addBlindSave(history.BackupReplace, 2)
+			rename.SaveCall = rename.Acquired + 1
+		},
 		"save that a rename to a backup overlaps": func(b *builder) {
 			save := b.addSave(history.Create, 1, 0)
 			b.addBlindSave(history.BackupCreate, 2).Call = save.Acquired + 1
@@ -183,6 +188,11 @@ func TestReplacementWithoutARaceNeedsNoCopy(t *testing.T) {
 		"rewrite of a save that follows the rename to a backup": func(b *builder) {
 			b.addSave(history.Replace, 1, 0)
 			b.addBlindSave(history.BackupCreate, 2).Call = 0
+		},
+		"rename of a newer file over a save that follows the rename to a backup": func(b *builder) {
+			save := b.addSave(history.Replace, 1, 0)
+			rename := b.addBlindSave(history.BackupReplace, 2)
+			rename.SaveCall, save.Return = rename.Acquired+1, rename.Acquired+2
 		},
 		"rename of a newer file": func(b *builder) {
 			b.addSave(history.Create, 1, 0)
