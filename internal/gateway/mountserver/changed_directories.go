@@ -8,9 +8,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-func (s *Server) recallIfChanged(ctx context.Context, conn *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
-	if term, err := s.getTerm(recall.Shard); err != nil || !term.directories.MayBeOutdated(recall.Directory) {
+func (s *Server) recallIfChanged(ctx context.Context, _ *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
+	term, err := s.getTerm(recall.Shard)
+	if err != nil || !term.directories.MayBeOutdated(recall.Directory) {
 		return nil, err
 	}
-	return s.recallReplacedDirectory(ctx, conn, recall)
+	return nil, term.recallDirectory(ctx, recall.Directory)
 }

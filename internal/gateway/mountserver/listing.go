@@ -21,7 +21,9 @@ type sharedPage struct {
 	nextScanDelay time.Duration
 }
 
-func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirectoryRequest) (*protocol.ReadDirectoryReply, error) {
+func (c *call) readDirectory(
+	ctx context.Context, request *protocol.ReadDirectoryRequest,
+) (*protocol.ReadDirectoryReply, error) {
 	if err := c.preparePrefixCheck(ctx, request.Directory); err != nil {
 		return nil, err
 	}
@@ -70,19 +72,22 @@ func (c *call) readDirectory(ctx context.Context, request *protocol.ReadDirector
 		}
 	}
 	if err == nil {
-		err = c.term.prunes.awaitRecalls(ctx, model.Location{Directory: request.Directory})
+		err = c.term.recalls.awaitRecalls(ctx, model.Location{Directory: request.Directory})
 	}
 	return reply, err
 }
 
-func (c *call) readSharedPage(ctx context.Context, query namespace.DirectoryQuery) (*protocol.ReadDirectoryReply, error) {
+func (c *call) readSharedPage(
+	ctx context.Context, query namespace.DirectoryQuery,
+) (*protocol.ReadDirectoryReply, error) {
 	key := query
 	key.Origin.Host = ""
 	page, err := c.term.listings.Do(ctx, key, func(previous sharedPage) (page sharedPage, err error) {
 		if previous.nextScanDelay > 0 && clock.Sleep(ctx, previous.nextScanDelay) != nil {
 			return page, ctx.Err()
 		}
-		if page.reply, err = namespace.ReadDirectory(ctx, c.term.leader, query); err == nil && len(page.reply.Entries) > namespace.MaxScanLength {
+		if page.reply, err = namespace.ReadDirectory(ctx, c.term.leader, query); err == nil &&
+			len(page.reply.Entries) > namespace.MaxScanLength {
 			page = sharedPage{page.reply.Compress(), time.Duration(len(page.reply.Entries)) * scanDelayPerEntry}
 		}
 		return page, err

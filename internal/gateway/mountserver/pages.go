@@ -17,7 +17,8 @@ import (
 
 func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*protocol.Page, error) {
 	if request.Limit > protocol.MaxLeasedEntryCount || request.Duration > statemachine.MaxReadLease {
-		return nil, status.Errorf(status.InvalidArgument, "a lease of %d entries for %v exceeds the limit of %d entries for %v",
+		return nil, status.Errorf(status.InvalidArgument,
+			"a lease of %d entries for %v exceeds the limit of %d entries for %v",
 			request.Limit, request.Duration, protocol.MaxLeasedEntryCount, statemachine.MaxReadLease)
 	}
 	if c.isFeedStale() || c.identity.RootSquash { // Each lookup of a squashed host needs a check.
@@ -42,8 +43,8 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 		}
 		return refusal, err
 	}
-	isPruning := len(c.term.prunes.listRecalls(model.Location{Directory: page.Lease.Directory})) > 0
-	if isPruning || c.term.closes.isExpectedIn(page.Lease.Directory) {
+	isRecalling := len(c.term.recalls.listRecalls(model.Location{Directory: page.Lease.Directory})) > 0
+	if isRecalling || c.term.closes.isExpectedIn(page.Lease.Directory) {
 		c.term.leader.ReleaseReadLease(lease)
 		return &protocol.Page{}, nil
 	}
@@ -103,13 +104,16 @@ func (c *call) mutateWithPage(
 
 func (s *Server) checkUsedNames(ctx context.Context, conn *rpc.Conn, request *protocol.UsedNames) (*wire.Empty, error) {
 	if count := len(request.Locations); count > protocol.MaxUsedNameCount {
-		return nil, status.Errorf(status.InvalidArgument, "the report has %d names, the limit is %d", count, protocol.MaxUsedNameCount)
+		return nil, status.Errorf(status.InvalidArgument, "the report has %d names, the limit is %d", count,
+			protocol.MaxUsedNameCount)
 	}
 	var authorized model.InodeID
 	for _, location := range request.Locations {
 		err := s.checkShard(location.Directory.Home())
 		if err == nil && location.Directory != authorized {
-			query := &namespace.DirectoryQuery{Origin: makeOrigin(conn.Identity()), Request: protocol.ReadDirectoryRequest{Directory: location.Directory}}
+			query := &namespace.DirectoryQuery{
+				Origin: makeOrigin(conn.Identity()), Request: protocol.ReadDirectoryRequest{Directory: location.Directory},
+			}
 			_, err = namespace.GetDirectory.Call(ctx, s.Node, location.Directory.Home(), query)
 		}
 		if err == nil {

@@ -52,7 +52,7 @@ func (c *call) describeName(ctx context.Context, request *protocol.LookupRequest
 		return nil, err
 	}
 	reply := &protocol.LookupReply{Found: err == nil}
-	if err := c.term.prunes.awaitRecalls(ctx, request.Location); err != nil {
+	if err := c.term.recalls.awaitRecalls(ctx, request.Location); err != nil {
 		return nil, err
 	}
 	if reply.Found {
@@ -75,13 +75,17 @@ func (c *call) findName(ctx context.Context, location model.Location, checkBucke
 
 // findEntry asks the namespace first, which also authorizes the request, and then the bucket if needed.
 // An import during that check can leave the entry with placeholder permissions again, which no host may see.
-func (c *call) findEntry(ctx context.Context, location model.Location, checkBucket, needsContent bool) (*namespace.Result, error) {
+func (c *call) findEntry(
+	ctx context.Context, location model.Location, checkBucket, needsContent bool,
+) (*namespace.Result, error) {
 	if err := c.preparePrefixCheck(ctx, location.Directory); err != nil {
 		return nil, err
 	}
 	c.awaitCloseOfName(ctx, location, needsContent)
 	skipsBucket := location.Directory == model.RootParent || !keymap.IsCanonical(location.Name)
-	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: model.FileRef{Location: location}, IsStat: !needsContent}
+	query := &namespace.FileQuery{
+		Origin: makeOrigin(c.identity), File: model.FileRef{Location: location}, IsStat: !needsContent,
+	}
 	query.Origin.NamesChecked = skipsBucket
 	if _, err := c.authorizeDirectory(ctx, &query.Origin, location.Directory, model.AccessSearch); err != nil {
 		return nil, err
@@ -118,7 +122,9 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 		return nil, err
 	}
 	c.term.closes.awaitClose(ctx, request.File.Inode, c.identity.Name)
-	query := &namespace.FileQuery{Origin: makeOrigin(c.identity), File: request.File, IsStat: !request.Content, RemovedTail: request.RemovedTail}
+	query := &namespace.FileQuery{
+		Origin: makeOrigin(c.identity), File: request.File, IsStat: !request.Content, RemovedTail: request.RemovedTail,
+	}
 	result, err := namespace.FindFile(ctx, c.term.leader, query)
 	needsCheck := status.Is(err, status.Unlisted) // The file is unverified.
 	if err == nil && request.File.Inode != model.RootDirectory {
@@ -147,7 +153,8 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	return &result.Reply, c.holdChunks(ctx, request.Holder, result.Reply.Snapshot.Extents)
 }
 
-// confirmRemovedTail pins the chunks of tail until the host does. If one was collected, it keeps only the extents after the last chunk.
+// confirmRemovedTail pins the chunks of tail until the host does. If one was collected, it keeps only the extents after
+// the last chunk.
 func (c *call) confirmRemovedTail(ctx context.Context, tail *model.Snapshot) error {
 	err := c.Chunks.Confirm(ctx, tail.Extents.ListChunks())
 	if !status.Is(err, status.DataLoss) {
@@ -161,7 +168,8 @@ func (c *call) confirmRemovedTail(ctx context.Context, tail *model.Snapshot) err
 	return nil
 }
 
-// isUnreadableDirectory selects a directory that a host can keep using without a lookup, which would read its marker again.
+// isUnreadableDirectory selects a directory that a host can keep using without a lookup, which would read its marker
+// again.
 func isUnreadableDirectory(stat *model.Stat) bool {
 	return stat.Kind == model.KindDirectory && stat.PermissionSource == model.PermissionsUnreadable
 }

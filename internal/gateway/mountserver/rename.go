@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 
-	"duplexfs.dev/duplexfs/internal/api/dirlease"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
-	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
-	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest) (*protocol.FileReply, error) {
@@ -19,7 +16,8 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 		return nil, err
 	}
 	if lengthErr := c.Syncer.CheckNameLength(request.Target.Name, model.KindFile); lengthErr != nil {
-		if source, err := c.findName(ctx, request.Source, false); err == nil && source.Reply.Snapshot.Stat.Kind != model.KindDirectory {
+		if source, err := c.findName(ctx, request.Source, false); err == nil &&
+			source.Reply.Snapshot.Stat.Kind != model.KindDirectory {
 			return nil, lengthErr
 		}
 	}
@@ -29,12 +27,12 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 	if err == nil && !c.awaitEarlyCheck(ctx, request.CheckID, request.Source, true) {
 		command.UncheckedTime, finishCheck = c.Syncer.CheckRenameSource(ctx, request.Source)
 	}
-	var replaced model.InodeID
 	reply, err := c.runMutation(ctx, &mutation{
 		operation: namespace.Rename.ID, command: command,
 		names: []model.Location{request.Source, request.Target}, mayRetain: !request.NoReplace,
-		prepare: func(ctx context.Context, directory model.InodeID) (err error) {
-			if replaced, err = c.listReplacedDirectory(ctx, request.Target); err != nil {
+		prepare: func(ctx context.Context, directory model.InodeID) error {
+			err := c.listReplacedDirectory(ctx, request.Target)
+			if err != nil {
 				return err
 			}
 			return c.prepareDirectoryRename(ctx, directory, request)
@@ -43,9 +41,9 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 	if err == nil || isRenameRefusal(err) {
 		finishCheck(ctx, err == nil)
 	}
-	if err == nil && replaced != 0 {
-		recall := &dirlease.Recall{Shard: request.Target.Directory.Home(), Directory: replaced}
-		_, err = membership.CallShard(ctx, c.Node.Router(), recall.Shard, recallReplaced, recall)
+	if err == nil && reply.Snapshot.Stat.Kind == model.KindDirectory {
+		target := &request.Target
+		_, err = membership.CallShard(ctx, c.Node.Router(), target.Directory.Home(), awaitRecallsAt, target)
 	}
 	if err == nil && request.Source.Directory != request.Target.Directory {
 		c.storeMovedPermissions(ctx, &reply.Snapshot.Stat)
@@ -62,33 +60,16 @@ func isRenameRefusal(err error) bool {
 	return false
 }
 
-// recallReplaced returns once no holder trusts its copy of a directory that a rename has replaced.
-var recallReplaced = rpc.NewMethod[dirlease.Recall, wire.Empty](460, "mountserver.recall_replaced")
-
-func (s *Server) recallReplacedDirectory(ctx context.Context, _ *rpc.Conn, recall *dirlease.Recall) (*wire.Empty, error) {
-	term, err := s.getTerm(recall.Shard)
-	if err != nil {
-		return nil, err
-	}
-	return nil, term.recallDirectory(ctx, recall.Directory)
-}
-
-func (t *term) recallDirectory(ctx context.Context, directory model.InodeID) error {
-	defer t.directories.EndChange(directory)
-	return t.directories.BeginChange(ctx, directory)
-}
-
-// listReplacedDirectory finds out whether the directory at target is empty, and returns its id, or 0 if there is none.
-func (c *call) listReplacedDirectory(ctx context.Context, target model.Location) (model.InodeID, error) {
+// listReplacedDirectory finds out whether the directory at target, if there is one, is empty.
+func (c *call) listReplacedDirectory(ctx context.Context, target model.Location) error {
 	result, err := c.findName(ctx, target, false)
 	if err != nil && !status.Is(err, status.NotFound) {
-		return 0, err
+		return err
 	}
 	if err != nil || result.Reply.Snapshot.Stat.Kind != model.KindDirectory {
-		return 0, nil
+		return nil
 	}
-	id := result.Reply.Snapshot.Stat.Inode
-	return id, c.Syncer.ListUntilEntry(ctx, id)
+	return c.Syncer.ListUntilEntry(ctx, result.Reply.Snapshot.Stat.Inode)
 }
 
 // prepareDirectoryRename imports the subtree, and refuses a rename that would make a key too long.
@@ -108,7 +89,8 @@ func (c *call) prepareDirectoryRename(ctx context.Context, id model.InodeID, req
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(c.Syncer.CheckNameLength(target.Name, model.KindDirectory), c.Syncer.CheckDirectoryRemoval(ctx, id), c.Syncer.CheckDirectoryName(ctx, target)); err != nil {
+	if err := cmp.Or(c.Syncer.CheckNameLength(target.Name, model.KindDirectory), c.Syncer.CheckDirectoryRemoval(ctx, id),
+		c.Syncer.CheckDirectoryName(ctx, target)); err != nil {
 		return err
 	}
 	if err := c.Syncer.CheckSubdirectoryNames(ctx, id, parent.GetKey(target.Name, model.KindDirectory)); err != nil {
@@ -122,14 +104,18 @@ func (c *call) prepareDirectoryRename(ctx context.Context, id model.InodeID, req
 	return c.checkSubtreeKeys(ctx, &namespace.Directory{ID: id, Prefix: prefix, KeyLimit: directory.KeyLimit})
 }
 
-func (c *call) getDirectory(ctx context.Context, origin namespace.Origin, id model.InodeID) (*namespace.Directory, error) {
+func (c *call) getDirectory(
+	ctx context.Context, origin namespace.Origin, id model.InodeID,
+) (*namespace.Directory, error) {
 	query := &namespace.DirectoryQuery{Origin: origin, Request: protocol.ReadDirectoryRequest{Directory: id}}
 	return namespace.GetDirectory.Call(ctx, c.Node, id.Home(), query)
 }
 
 // checkSubtreeKeys checks the length of every key that directory would have under its Prefix.
 func (c *call) checkSubtreeKeys(ctx context.Context, directory *namespace.Directory) error {
-	query := namespace.DirectoryQuery{Request: protocol.ReadDirectoryRequest{Directory: directory.ID, Limit: namespace.MaxScanLength}}
+	query := namespace.DirectoryQuery{
+		Request: protocol.ReadDirectoryRequest{Directory: directory.ID, Limit: namespace.MaxScanLength},
+	}
 	query.Origin.NamesChecked = true // The subtree is imported, and the length of a key needs no metadata.
 	for more := true; more; {
 		page, err := namespace.ReadDirectory(ctx, c.Node, query)

@@ -124,7 +124,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.TraceFiles, (*call).traceFiles)
 	handleAtLeader(s, mountrpc.TestLock, (*call).testLock)
 
-	rpc.Handle(s.Node.Mux(), recallReplaced, pki.RoleNode, s.recallReplacedDirectory)
+	rpc.Handle(s.Node.Mux(), awaitRecallsAt, pki.RoleNode, s.serveAwaitRecalls)
 	rpc.Handle(s.Node.Mux(), mountrpc.RecallIfChanged, pki.RoleNode, s.recallIfChanged)
 	s.registerWriteOrder()
 	s.registerVersions()
@@ -134,7 +134,8 @@ func Register(config Config) {
 	rpc.Handle(s.Node.Mux(), mountrpc.WatchSave, allowedRoles, s.watchSave)
 	handleTransfer(s, mountrpc.WriteChunk, requireConnection(s, s.writeChunk))
 	rpc.Handle(s.Node.Mux(), mountrpc.PinChunks, allowedRoles, requireConnection(s, s.pinChunks))
-	s.Node.Mux().ReserveCapacity(mountrpc.AcquireLease.ID, mountrpc.RenewLease.ID, mountrpc.TraceFiles.ID, mountrpc.PinChunks.ID)
+	s.Node.Mux().ReserveCapacity(mountrpc.AcquireLease.ID, mountrpc.RenewLease.ID, mountrpc.TraceFiles.ID,
+		mountrpc.PinChunks.ID)
 	s.Node.Mux().ServeInline(mountrpc.Lookup.ID, mountrpc.LookupFile.ID, mountrpc.GetFile.ID)
 	s.Node.Mux().ServeInline(mountrpc.RenewDirectories.ID)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadDirectory.ID, maxListingsPerHost)
@@ -142,32 +143,36 @@ func Register(config Config) {
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadExtent.ID, maxReadsPerHost)
 }
 
-func handleAtLeader[Request, Response any](s *Server, method rpc.Method[Request, Response], serve func(*call, context.Context, *Request) (*Response, error)) {
+func handleAtLeader[Request, Response any](
+	s *Server, method rpc.Method[Request, Response], serve func(*call, context.Context, *Request) (*Response, error),
+) {
 	duration := callSeconds.WithLabelValues(method.Name)
-	rpc.Handle(s.Node.Mux(), method, allowedRoles, func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
-		shardID := any(request).(protocol.Routed).GetShard()
-		err := s.awaitAdmission(ctx, conn, method.ID, request)
-		if err != nil {
-			return nil, err
-		}
-		term, err := s.getServingTerm(shardID)
-		if err != nil {
-			return nil, err
-		}
-		s.recordLoad(conn.Identity(), request)
-		start := time.Now()
-		response, err := serve(&call{Server: s, term: term, conn: conn, identity: conn.Identity()}, ctx, request)
-		if reply, isClocked := any(response).(protocol.Clocked); isClocked && err == nil && reply.GetClock().Shard == 0 {
-			*reply.GetClock() = model.ShardTime{Shard: term.leader.Shard, Term: term.leader.Term, Uptime: int64(clock.Now())}
-		}
-		duration.Observe(time.Since(start).Seconds())
-		countFailure(method.Name, err)
-		return response, err
-	})
+	rpc.Handle(s.Node.Mux(), method, allowedRoles,
+		func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
+			shardID := any(request).(protocol.Routed).GetShard()
+			err := s.awaitAdmission(ctx, conn, method.ID, request)
+			if err != nil {
+				return nil, err
+			}
+			term, err := s.getServingTerm(shardID)
+			if err != nil {
+				return nil, err
+			}
+			s.recordLoad(conn.Identity(), request)
+			start := time.Now()
+			response, err := serve(&call{Server: s, term: term, conn: conn, identity: conn.Identity()}, ctx, request)
+			if reply, isClocked := any(response).(protocol.Clocked); isClocked && err == nil && reply.GetClock().Shard == 0 {
+				*reply.GetClock() = model.ShardTime{Shard: term.leader.Shard, Term: term.leader.Term, Uptime: int64(clock.Now())}
+			}
+			duration.Observe(time.Since(start).Seconds())
+			countFailure(method.Name, err)
+			return response, err
+		})
 }
 
 // requireConnection wraps the handler of a call that any gateway can serve by calling other shards.
-func requireConnection[Request, Response any](s *Server, serve func(context.Context, *rpc.Conn, *Request) (*Response, error),
+func requireConnection[Request, Response any](s *Server,
+	serve func(context.Context, *rpc.Conn, *Request) (*Response, error),
 ) func(context.Context, *rpc.Conn, *Request) (*Response, error) {
 	return func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
 		if err := s.Node.CheckConnected(); err != nil {

@@ -25,7 +25,7 @@ const retryDelay = 20 * time.Millisecond
 type term struct {
 	leader      *shard.Leader
 	directories *dirlease.Table[*rpc.Conn]
-	prunes      pruneRecalls
+	recalls     pendingRecalls
 	clock       *serviceClock
 	leases      *leaseKeeper
 	progress    progressTable
@@ -34,6 +34,8 @@ type term struct {
 	handovers   sync.Map // protocol.HandoverTag: *plannedHandover
 	waiters     waiterTable
 	listings    workqueue.ResultCoalescer[namespace.DirectoryQuery, sharedPage]
+	// finishedRecalls has the directories that have left recalls.
+	finishedRecalls *workqueue.Batcher[model.InodeID, struct{}]
 	// start is a clock.Now() after the election.
 	start time.Duration
 }
@@ -65,6 +67,7 @@ func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
 		_, err := mountrpc.RecallDirectory.Call(ctx, conn, &dirlease.Recall{Shard: leader.Shard, Directory: directory})
 		return err
 	})
+	t.finishedRecalls = t.newFinishedRecalls(ctx)
 	leader.Subscribe(func(event any) { t.handleEvent(ctx, event) })
 	for s.loadTerm(ctx, t) != nil {
 		if clock.Sleep(ctx, retryDelay) != nil {
@@ -106,7 +109,7 @@ func (s *Server) loadTerm(ctx context.Context, t *term) error {
 	for _, activity := range locks.Activities {
 		t.locks.recordActivity(activity)
 	}
-	return nil
+	return t.resumeRecalls(ctx)
 }
 
 func (t *term) handleEvent(ctx context.Context, event any) {
@@ -119,8 +122,8 @@ func (t *term) handleEvent(ctx context.Context, event any) {
 		t.leases.removeLease(event.Epoch)
 	case namespace.DirectoryChanged:
 		t.directories.RecordChange(dirlease.Change{Directory: event.Inode, ModifyTime: event.ModifyTime})
-	case namespace.DirectoryPruned:
-		t.prunes.startRecall(event.Directory.Location, func() { _ = t.recallDirectory(ctx, event.Directory.Inode) })
+	case namespace.RecallQueued:
+		t.recallRemovedDirectory(ctx, event.Directory)
 	case namespace.CopyRetained:
 		slog.Info("retained copy created", "audit", true, "key", event.Key, "size", event.Size,
 			"original_path", event.Conflict.OriginalPath, "host", event.Conflict.Host, "cause", event.Conflict.Cause)

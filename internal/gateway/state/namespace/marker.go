@@ -24,9 +24,6 @@ const (
 // EmptyCheckQueued is the event emitted when ListEmptyChecks gains a directory.
 type EmptyCheckQueued struct{}
 
-// DirectoryPruned is the event emitted when an implicit directory loses its entry.
-type DirectoryPruned struct{ Directory model.FileRef }
-
 // LoadMarker returns nil if directory is implicit.
 func LoadMarker(reader kv.Reader, directory model.InodeID) *Entry {
 	return LoadEntry(reader, model.Location{Directory: directory})
@@ -84,7 +81,9 @@ func AwaitsPrune(reader kv.Reader, directory model.InodeID) bool {
 
 func listEmptyChecks(view *statemachine.View, page *DirectoryPage) (*DirectoryList, error) {
 	list := &DirectoryList{}
-	ScanDirectoryTable(view, tableEmptyCheck, page, func(id model.InodeID, _ []byte) { list.Directories = append(list.Directories, id) })
+	ScanDirectoryTable(view, tableEmptyCheck, page, func(id model.InodeID, _ []byte) {
+		list.Directories = append(list.Directories, id)
+	})
 	return list, nil
 }
 
@@ -149,5 +148,5 @@ func queuePrune(txn *statemachine.Txn, directory *model.FileRef) {
 // onDirectoryPruned runs on the shard of parent after the entry of an implicit directory was removed.
 func onDirectoryPruned(txn *statemachine.Txn, parent *Directory, directory model.FileRef) {
 	QueueEmptyCheck(txn, parent.ID, ObjectSide)
-	txn.EmitEarly(DirectoryPruned{directory})
+	queueRecall(txn, directory)
 }

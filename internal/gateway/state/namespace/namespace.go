@@ -189,6 +189,7 @@ func Register(registry *statemachine.Registry) {
 	SalvageFile.Handle(registry, salvageFile)
 	ListEmptyChecks.Handle(registry, listEmptyChecks)
 	CheckEmptyDirectories.Handle(registry, checkEmptyDirectories)
+	FinishRecalls.Handle(registry, finishRecalls)
 	ListDirectories.Handle(registry, listDirectories)
 	markerChanged.Handle(registry, ChangeMarker)
 	pruneRequested.Handle(registry, beginPrune)

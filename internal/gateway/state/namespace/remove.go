@@ -116,6 +116,7 @@ func finishRemoval(txn *statemachine.Txn, removal *Removal) {
 	case removal.Rename == nil:
 		finishRequest(txn, removal.ID, result)
 	case removal.Removed:
+		queueRecall(txn, entry.GetRef())
 		installRename(txn, parent, removal.Rename)
 	default:
 		decideRename(txn, removal.Rename, result)
