@@ -20,6 +20,8 @@ import (
 // "store", "mount" or "generator".
 type Usage struct {
 	CPUSeconds map[string]float64 `json:"cpu_seconds"`
+	// WrittenMB is what the processes on this machine have written to disks, or to the page cache of a disk.
+	WrittenMB map[string]float64 `json:"written_mb"`
 	// PrivateMiB is the resident anonymous memory of the largest process of each kind.
 	// PeakResidentMiB is its largest resident set so far, which includes the shared executable.
 	PrivateMiB      map[string]uint64 `json:"private_mib"`
@@ -27,19 +29,25 @@ type Usage struct {
 }
 
 // NewUsage returns an empty Usage.
-func NewUsage() Usage { return Usage{map[string]float64{}, map[string]uint64{}, map[string]uint64{}} }
+func NewUsage() Usage {
+	return Usage{map[string]float64{}, map[string]float64{}, map[string]uint64{}, map[string]uint64{}}
+}
 
 // Merge adds the processes of another machine.
 func (u Usage) Merge(other Usage) {
 	for kind, seconds := range other.CPUSeconds {
-		u.addProcesses(kind, seconds, other.PrivateMiB[kind], other.PeakResidentMiB[kind])
+		u.addProcesses(kind, processSample{
+			cpuSeconds: seconds, writtenMB: other.WrittenMB[kind],
+			privateMiB: other.PrivateMiB[kind], peakResidentMiB: other.PeakResidentMiB[kind],
+		})
 	}
 }
 
-func (u Usage) addProcesses(kind string, cpuSeconds float64, privateMiB, peakResidentMiB uint64) {
-	u.CPUSeconds[kind] = ComputeRatio(u.CPUSeconds[kind]+cpuSeconds, 1)
-	u.PrivateMiB[kind] = max(u.PrivateMiB[kind], privateMiB)
-	u.PeakResidentMiB[kind] = max(u.PeakResidentMiB[kind], peakResidentMiB)
+func (u Usage) addProcesses(kind string, sample processSample) {
+	u.CPUSeconds[kind] = ComputeRatio(u.CPUSeconds[kind]+sample.cpuSeconds, 1)
+	u.WrittenMB[kind] = ComputeRatio(u.WrittenMB[kind]+sample.writtenMB, 1)
+	u.PrivateMiB[kind] = max(u.PrivateMiB[kind], sample.privateMiB)
+	u.PeakResidentMiB[kind] = max(u.PeakResidentMiB[kind], sample.peakResidentMiB)
 }
 
 // UsageMeter measures Usage from the time of its creation.
@@ -55,8 +63,8 @@ type meteredProcess struct {
 }
 
 type processSample struct {
-	cpuSeconds, startTime       float64
-	privateMiB, peakResidentMiB uint64
+	cpuSeconds, writtenMB, startTime float64
+	privateMiB, peakResidentMiB      uint64
 }
 
 // StartUsageMeter measures this process and those of info. A pid of 0 marks a process on another machine.
@@ -79,8 +87,9 @@ func (m *UsageMeter) ReadUsage() Usage {
 	for process, sample := range sampleProcesses(maps.Keys(m.initialSamples)) {
 		if initial := m.initialSamples[process]; math.Abs(initial.startTime-sample.startTime) <= 1 {
 			sample.cpuSeconds -= initial.cpuSeconds
+			sample.writtenMB -= initial.writtenMB
 		}
-		usage.addProcesses(process.kind, sample.cpuSeconds, sample.privateMiB, sample.peakResidentMiB)
+		usage.addProcesses(process.kind, sample)
 	}
 	return usage
 }
@@ -112,7 +121,11 @@ func (p meteredProcess) readSample() (sample processSample, exists bool) {
 	}
 	stat, statErr := process.Stat()
 	status, err := process.NewStatus()
-	return processSample{cpuSeconds: stat.CPUTime(), privateMiB: status.RssAnon >> 20, peakResidentMiB: status.VmHWM >> 20}, err == nil && statErr == nil
+	transfers, _ := process.IO() // A kernel can lack this accounting.
+	return processSample{
+		cpuSeconds: stat.CPUTime(), writtenMB: float64(transfers.WriteBytes) / 1e6,
+		privateMiB: status.RssAnon >> 20, peakResidentMiB: status.VmHWM >> 20,
+	}, err == nil && statErr == nil
 }
 
 // StartRequestMeter returns a function that counts, by operation, the requests that gateways have

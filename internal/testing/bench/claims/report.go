@@ -57,6 +57,7 @@ type Report struct {
 	Cores                map[string]float64 `json:"cores"`
 	CPUPerOperation      map[string]float64 `json:"cpu_us_per_file_operation"`
 	CPUPerAction         map[string]float64 `json:"cpu_us_per_action,omitempty"`
+	DiskByteRates        map[string]float64 `json:"disk_mb_per_second"`
 	PrivateMiB           map[string]uint64  `json:"private_mib"`
 	PeakResidentMiB      map[string]uint64  `json:"peak_resident_mib"`
 	BucketRequests       map[string]int64   `json:"gateway_bucket_requests"`
@@ -64,6 +65,7 @@ type Report struct {
 	RetainedCopies       RetainedCopies     `json:"retained_copies"`
 	WriteRequestsPerSave float64            `json:"bucket_writes_per_save"`
 	ReadRequestsPerPut   float64            `json:"bucket_heads_and_lists_per_put"`
+	GetRequestsPerRead   float64            `json:"bucket_gets_per_read"`
 
 	DroppedActions    int64   `json:"dropped_actions,omitempty"`
 	FinalChecks       int     `json:"final_checks"`
@@ -90,7 +92,7 @@ func (r *Results) BuildReport() *Report {
 		Actions:           map[string]bench.Latency{}, Cores: map[string]float64{}, CPUPerOperation: map[string]float64{},
 		PrivateMiB: r.Usage.PrivateMiB, PeakResidentMiB: r.Usage.PeakResidentMiB,
 		BucketRequests: r.BucketRequests, FinalChecks: r.FinalChecks, DroppedActions: r.DroppedActions, Problems: &r.Problems,
-		RetainedCopies: r.RetainedCopies, CPUPerAction: map[string]float64{},
+		RetainedCopies: r.RetainedCopies, CPUPerAction: map[string]float64{}, DiskByteRates: map[string]float64{},
 	}
 	var counts [actionKindCount]int64
 	var operationCount, actionCount int64
@@ -113,6 +115,7 @@ func (r *Results) BuildReport() *Report {
 	report.FileByteRate, report.ObjectByteRate = bench.ComputeRatio(r.Bytes[fileSide], seconds*1e6), bench.ComputeRatio(r.Bytes[objectSide], seconds*1e6)
 	for kind, cpuSeconds := range r.Usage.CPUSeconds {
 		report.Cores[kind], report.CPUPerOperation[kind] = bench.ComputeRatio(cpuSeconds, seconds), bench.ComputeRatio(cpuSeconds*1e6, operationCount)
+		report.DiskByteRates[kind] = bench.ComputeRatio(r.Usage.WrittenMB[kind], seconds)
 		if r.Parameters.ActionRates != "" {
 			requestCount := counts[putNewAction] + counts[overwriteAction] + counts[getAction]
 			report.CPUPerAction[kind] = bench.ComputeRatio(cpuSeconds*1e6, actionCount+requestCount)
@@ -122,9 +125,9 @@ func (r *Results) BuildReport() *Report {
 	report.WriteRequestsPerSave = bench.ComputeRatio(r.sumRequests("PutObject", "CopyObject", "DeleteObject", "DeleteObjects",
 		"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload"), saveCount)
 	report.ReadRequestsPerPut = bench.ComputeRatio(r.sumRequests("HeadObject", "ListObjectsV2", "ListObjectVersions"), putCount)
-	if readCount := counts[readAction] + counts[editAction] + counts[raceAction]; len(r.BucketRequests) > 0 {
-		report.CacheHitRate = bench.ComputeRatio(readCount-r.sumRequests("GetObject"), readCount)
-	}
+	report.CacheHitRate = bench.ComputeRatio(report.CachedRead.Count, report.Read.Count)
+	report.GetRequestsPerRead = bench.ComputeRatio(r.sumRequests("GetObject"),
+		counts[readAction]+counts[editAction]+counts[raceAction])
 	for index := range r.NetworkFloor {
 		if floor := r.NetworkFloor[index].Summarize(); floor.Count > 0 {
 			report.NetworkFloor[fmt.Sprint(index+1)] = floor

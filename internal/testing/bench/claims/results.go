@@ -79,6 +79,8 @@ type Second struct {
 	QueuedEvents    int64    `json:"queued_events"`
 	// FinishedOperations counts the file operations that ended in this second instead.
 	FinishedOperations int64 `json:"finished_operations"`
+	// Machine has the increase on the machine of the first generator.
+	Machine bench.MachineCounters `json:"machine"`
 }
 
 func newResults(config *Config) *Results {
@@ -118,6 +120,7 @@ func (second *Second) merge(update Second) {
 	second.MaxSaveMs = max(second.MaxSaveMs, update.MaxSaveMs)
 	second.MaxActionMs = max(second.MaxActionMs, update.MaxActionMs)
 	second.FinishedOperations += update.FinishedOperations
+	second.Machine.Add(update.Machine, 1)
 	for side, delay := range update.MaxVisibilityMs {
 		second.MaxVisibilityMs[side] = max(second.MaxVisibilityMs[side], delay)
 	}

@@ -177,6 +177,9 @@ func (g *generator) applyLoad(ctx context.Context) error {
 	defer cancel()
 	var background sync.WaitGroup
 	background.Go(func() { g.monitorBacklog(scheduleCtx) })
+	if g.config.GeneratorIndex == 0 {
+		background.Go(func() { g.monitorMachine(ctx) })
+	}
 	addresses := g.config.Cluster.EchoAddresses
 	for index := range min(len(addresses), maxFloorProbeCount) {
 		address := addresses[(g.config.GeneratorIndex*maxFloorProbeCount+index)%len(addresses)]
@@ -271,5 +274,18 @@ func (g *generator) monitorBacklog(ctx context.Context) {
 			queuedEvents := bench.ReadStoreStatistics(ctx, g.config.Cluster).QueuedEvents
 			g.results.updateSecond(second*time.Second, Second{QueuedEvents: queuedEvents})
 		}
+	}
+}
+
+// monitorMachine records the machine's counters at the end of each whole second of the schedule.
+func (g *generator) monitorMachine(ctx context.Context) {
+	path := g.config.Cluster.AdminTLSDirectory
+	previous := bench.ReadMachineCounters(path)
+	for end := time.Second; end <= g.config.Duration && clock.Sleep(ctx, end-g.getElapsed()) == nil; end += time.Second {
+		current := bench.ReadMachineCounters(path)
+		increase := current
+		increase.Add(previous, -1)
+		g.results.updateSecond(end-time.Second, Second{Machine: increase})
+		previous = current
 	}
 }

@@ -22,6 +22,10 @@ type Timeline struct {
 	// The lags count by the acknowledgement of the write.
 	WorstExportLagMs []int64 `json:"worst_export_lag_ms"`
 	WorstImportLagMs []int64 `json:"worst_import_lag_ms"`
+	// The remaining fields describe the machine of the first generator, and the disk of its cluster directory.
+	DiskByteRates    []int64   `json:"disk_mb_per_second"`
+	MeanDiskWriteMs  []float64 `json:"mean_disk_write_ms"`
+	StolenCoreCounts []float64 `json:"stolen_cores"`
 }
 
 func (r *Results) getIntervalSeconds() int { return (len(r.Timeline)-1)/maxTimelineLength + 1 }
@@ -44,6 +48,13 @@ func (r *Results) summarizeTimeline() Timeline {
 		timeline.StatP99Ms = append(timeline.StatP99Ms, r.IntervalStats[len(timeline.StatP99Ms)].Summarize().P99)
 		timeline.WorstExportLagMs = append(timeline.WorstExportLagMs, total.MaxVisibilityMs[fileSide])
 		timeline.WorstImportLagMs = append(timeline.WorstImportLagMs, total.MaxVisibilityMs[objectSide])
+		timeline.addMachineCounters(total.Machine, int64(len(interval)))
 	}
 	return timeline
+}
+
+func (t *Timeline) addMachineCounters(counters bench.MachineCounters, seconds int64) {
+	t.DiskByteRates = append(t.DiskByteRates, counters.DiskWrittenBytes/seconds/1e6)
+	t.MeanDiskWriteMs = append(t.MeanDiskWriteMs, bench.ComputeRatio(counters.DiskWriteMs, counters.DiskWriteCount))
+	t.StolenCoreCounts = append(t.StolenCoreCounts, bench.ComputeRatio(counters.StolenMs, 1000*seconds))
 }
