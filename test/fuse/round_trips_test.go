@@ -189,3 +189,25 @@ func TestLongListingLooksUpNoFileAtTheGateway(t *testing.T) {
 		return nil
 	})
 }
+
+// Each call gets a page of one name together with the lookup of its directory, which the host has not used.
+func TestFirstCallInADirectorySeesEveryChangeThatHasReturned(t *testing.T) {
+	e2e.StartDistantGateways(t).RunPython(`
+for index in range(12):
+    path = "claims/%d/scan" % index
+    os.makedirs(remote + os.path.dirname(path))
+    write_file(remote + path, b"old")
+    if index % 3 == 0:
+        os.unlink(remote + path)
+        require_equal(os.path.exists(local + path), False)
+        write_file(remote + path, b"newer")
+    elif index % 3 == 1:
+        require_equal(os.stat(local + path).st_size, 3)
+        write_file(remote + path, b"newer")
+    else:
+        require_equal(os.path.exists(local + path + ".absent"), False)
+        require_equal(os.stat(local + path).st_size, 3)
+        require_equal(os.listdir(local + os.path.dirname(path)), ["scan"])
+        write_file(remote + path, b"newer")
+    require_equal(read_file(local + path), b"newer")`)
+}

@@ -36,6 +36,9 @@ type PageRequest struct {
 	Verifies bool
 }
 
+// IsForOneName reports whether r asks about Start alone. Its page costs no scan, and no check of a listing.
+func (r *PageRequest) IsForOneName() bool { return r.Limit == 1 && r.Start != "" }
+
 // PageEntry is one entry of a Page.
 type PageEntry struct {
 	Name       string

@@ -22,6 +22,16 @@ type LookupOptions struct {
 	SkipsContent bool
 	// Open, if not nil, describes the open that will follow, whose request the lookup then spares.
 	Open *OpenIntent
+	// Next is what the caller's system call does in the directory that the lookup may find.
+	Next NextLookup
+}
+
+// NextLookup is a prediction. The zero value is none.
+type NextLookup struct {
+	// Name is the last name of the path, if the call needs no other in that directory.
+	Name string
+	// SkipsPages means that no page can answer the next lookup.
+	SkipsPages bool
 }
 
 // OpenIntent describes an open before its lookup.
@@ -90,7 +100,7 @@ func (c *Client) fetchEntry(
 		Location: location, CheckBucket: c.config.Strict,
 		Content: options.NeedsContent, SkipsContent: options.SkipsContent,
 	}
-	reply, err = c.sendLookup(ctx, request, c.prefetchPage(location))
+	reply, err = c.sendLookup(ctx, request, c.prefetchPage(location, options.Next))
 	return reply, false, err
 }
 

@@ -28,6 +28,8 @@ const (
 type pageTable struct {
 	// parents is a direct-mapped set of the directories in which the last lookup found a directory.
 	parents [parentSlotCount]atomic.Uint64
+	// neighborsExpiry is when expectsNeighbors becomes false, on clock.Now.
+	neighborsExpiry atomic.Int64
 
 	mutex       sync.Mutex
 	directories map[model.InodeID]*pagedDirectory
@@ -66,6 +68,23 @@ func (t *pageTable) recordKind(parent model.InodeID, kind model.Kind) {
 		slot.Store(uint64(parent))
 	} else {
 		slot.CompareAndSwap(uint64(parent), 0)
+	}
+}
+
+// expectsNeighbors reports whether a program such as `git status` has recently looked up several names of one directory
+// within one lease.
+func (t *pageTable) expectsNeighbors() bool { return int64(clock.Now()) < t.neighborsExpiry.Load() }
+
+// recordLookup precedes a lookup in state, of a name in the range of page unless that is nil. It requires t.mutex.
+func (t *pageTable) recordLookup(state *pagedDirectory, page *leasedPage) {
+	const renameLookupCount = 2
+	now := clock.Now()
+	if len(state.pages) == 0 || now >= state.expiry {
+		return
+	}
+	isForOneName := state.pages[0].request.IsForOneName()
+	if isForOneName && page == nil || !isForOneName && state.hitCount >= renameLookupCount {
+		t.neighborsExpiry.Store(int64(now + scanTimeout))
 	}
 }
 

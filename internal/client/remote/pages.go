@@ -94,7 +94,7 @@ func (c *Client) sendPageRequest(page *leasedPage) {
 
 // prefetchPage asks for the entries of location if that is probably a directory. A page costs more than a lookup and
 // delays writers, so a near gateway is asked only during a walk of a tree.
-func (c *Client) prefetchPage(location model.Location) *leasedPage {
+func (c *Client) prefetchPage(location model.Location, next NextLookup) *leasedPage {
 	if !c.pages.expectsDirectory(location.Directory) {
 		return nil
 	}
@@ -102,11 +102,20 @@ func (c *Client) prefetchPage(location model.Location) *leasedPage {
 	if isScanned && c.readLeasesAhead(location) || !isScanned && c.isNear(location.Directory) {
 		return nil
 	}
+	if isScanned || c.pages.expectsNeighbors() {
+		next = NextLookup{}
+	}
+	if next.SkipsPages {
+		return nil
+	}
 	shard, isKnown := c.predictHome(location)
 	if !isKnown {
 		return nil
 	}
 	request := protocol.PageRequest{Shard: shard, Location: location, Limit: firstPageLength}
+	if next.Name != "" {
+		request.Start, request.Limit = next.Name, 1
+	}
 	return c.requestPage(request, prefetchUseTime)
 }
 
@@ -160,7 +169,8 @@ func (c *Client) lookupInPage(location model.Location, isRead bool) *protocol.Lo
 		reply.Found, reply.Snapshot, reply.HasExtents = true, entry.Snapshot, entry.HasExtents
 	}
 	c.pages.recordKind(location.Directory, reply.Snapshot.Stat.Kind)
-	if reply.Snapshot.Stat.Kind == model.KindDirectory || !c.recordUsedName(checked) {
+	isReported := answer.page.request.IsForOneName() // The gateway has scheduled its check.
+	if reply.Snapshot.Stat.Kind == model.KindDirectory || !isReported && !c.recordUsedName(checked) {
 		return nil
 	}
 	// An export frees the chunks of a file without changing the version of its page.

@@ -89,3 +89,25 @@ func TestLeaseCoversEarlierPagesOnlyOfTheSameVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyFurtherNamesWithinALeasePredictNeighbors(t *testing.T) {
+	oneName := newLoadedPage("b", 1, "b")
+	oneName.reply.More, oneName.reply.Next = true, "b\x00"
+	for _, test := range []struct {
+		page             *leasedPage
+		names            string
+		expectsNeighbors bool
+	}{
+		{oneName, "bbb", false},
+		{oneName, "bc", true},
+		{newLoadedPage("", 1, "a", "b", "c"), "ab", false},
+		{newLoadedPage("", 1, "a", "b", "c"), "abc", true},
+	} {
+		client := &Client{}
+		client.pages.setPage(model.RootDirectory, test.page)
+		for _, letter := range test.names {
+			client.findInPages(model.Location{Directory: model.RootDirectory, Name: string(letter)}, false)
+		}
+		require.Equal(t, test.expectsNeighbors, client.pages.neighborsExpiry.Load() != 0, test.names)
+	}
+}

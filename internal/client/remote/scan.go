@@ -96,6 +96,7 @@ func (c *Client) findInPages(location model.Location, isRead bool) pageAnswer {
 		}
 		page := state.findPage(location.Name)
 		answer, index := page.findEntry(location.Name)
+		t.recordLookup(state, page)
 		if answer.page != nil && clock.Now() < state.expiry {
 			state.hitCount, answer.isScanned = state.hitCount+1, state.isScanned
 			c.readNextPageAhead(state, page, index)
@@ -123,7 +124,11 @@ func (d *pagedDirectory) awaitsPending(name string, page *leasedPage) bool {
 	if d.pending == nil || clock.Now() >= d.pending.getWaitDeadline() {
 		return false
 	}
-	return page != nil || !d.isUnordered && d.pending.request.Limit > 0 && name >= d.pending.request.Start
+	request := &d.pending.request
+	if request.IsForOneName() {
+		return name == request.Start
+	}
+	return page != nil || !d.isUnordered && request.Limit > 0 && name >= request.Start
 }
 
 // readNextPageAhead follows the use of the entry at index of page. The next page also renews the lease. It requires

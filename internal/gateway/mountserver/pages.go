@@ -49,11 +49,25 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 		return &protocol.Page{}, nil
 	}
 	page.Lease.ID, page.Version, page.Delay = lease.ID, lease.Version, delay
-	c.Syncer.NoteImportedListing(page.Lease.Directory) // The host can crash before it reports its use of the page.
+	c.notePage(request, page)
 	for index := range page.Entries {
 		c.term.progress.applyProgress(&page.Entries[index].Snapshot.Stat)
 	}
 	return page, nil
+}
+
+// notePage schedules the check of all that page can answer, because the host can crash before it reports its use.
+func (c *call) notePage(request *protocol.PageRequest, page *protocol.Page) {
+	location := model.Location{Directory: page.Lease.Directory, Name: request.Start}
+	switch {
+	case !request.IsForOneName():
+		c.Syncer.NoteImportedListing(location.Directory)
+	case !keymap.IsCanonical(location.Name):
+	case len(page.Entries) == 0:
+		c.Syncer.NoteOpen(location, true)
+	case page.Entries[0].Snapshot.Stat.Kind != model.KindDirectory:
+		c.Syncer.NoteFile(location)
+	}
 }
 
 // verifyPage drops any error, because the page then omits the entry, and its lookup reports the cause.

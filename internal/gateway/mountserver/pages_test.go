@@ -247,3 +247,21 @@ func (*fakeSyncer) ReadRootPermissions(context.Context) (*model.Attributes, erro
 func (*fakeSyncer) CheckRenameSource(context.Context, model.Location) (int64, func(context.Context, bool)) {
 	return 0, func(context.Context, bool) {}
 }
+
+func TestPageOfOneNameCoversAndChecksOnlyThatName(t *testing.T) {
+	f := newFixture(t)
+	directory := f.createFile().Directory
+	for name, entryCount := range map[string]int{"absent": 0, "file": 1} {
+		page := mustCall(f, mountrpc.LeasePage, &protocol.PageRequest{
+			Shard: directory.Home(), Directory: directory, Start: name, Limit: 1, Duration: statemachine.MaxReadLease,
+		})
+		require.NotZero(t, page.Lease.ID)
+		require.Len(t, page.Entries, entryCount)
+		require.True(t, page.IsExhaustive && page.More)
+		require.Equal(t, name+"\x00", page.Next)
+		_, isScheduled := f.syncer.usedNames.Load(model.Location{Directory: directory, Name: name})
+		require.True(t, isScheduled)
+	}
+	_, isScheduled := f.syncer.usedNames.Load(model.Location{Directory: directory})
+	require.False(t, isScheduled)
+}

@@ -179,10 +179,15 @@ func (c *Call) IsRename() bool {
 		c.number == legacyRename && runtime.GOARCH == "amd64"
 }
 
-// ReadPath returns the first path of c, which is an open or a rename. It is only a hint, because the program can have
-// changed its memory, and is empty if that is unreadable.
+// ReadPath returns the first path of c. It is only a hint, because the program can have changed its memory. It is empty
+// if that is unreadable, or without ResolvesPath.
 func (c *Call) ReadPath() string {
-	if c.number == legacyOpen || c.number == legacyRename {
+	if !c.ResolvesPath() {
+		return ""
+	}
+	switch c.number {
+	case unix.SYS_CHDIR, unix.SYS_EXECVE,
+		legacyOpen, legacyStat, legacyLstat, legacyAccess, legacyRename, legacyMkdir, legacyUnlink:
 		return c.readString(c.arguments[0])
 	}
 	return c.readString(c.arguments[1])

@@ -1,12 +1,14 @@
 package fuseserver
 
 import (
+	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
@@ -26,16 +28,18 @@ type earlyCheck struct {
 }
 
 // prepareEarlyCheck returns the id of the check that an earlier lookup has started for the name of request, or 0.
-// check is that of its thread.
-func (s *server) prepareEarlyCheck(request *lookup, check earlyCheck, expectsFile bool) (id uint64) {
+// check is that of its thread. next is set only for a distant gateway.
+func (s *server) prepareEarlyCheck(
+	request *lookup, check earlyCheck, expectsFile bool,
+) (id uint64, next remote.NextLookup) {
 	isDistant := s.remote.IsDistant(request.location.Directory)
 	if !isDistant && check.id == 0 {
-		return 0
+		return 0, next
 	}
 	request = new(*request) // The lookup itself reads the call only after it has found a file.
 	if !expectsFile {
 		if _, remaining := s.remote.GetLeasedDirectory(request.location); remaining > 0 {
-			return 0
+			return 0, next
 		}
 		request.readCall()
 	}
@@ -47,34 +51,51 @@ func (s *server) prepareEarlyCheck(request *lookup, check earlyCheck, expectsFil
 	case isSameCall && request.call.IsRename() && check.location.Directory != 0 && check.location != request.location:
 		// This name belongs to the target.
 	case isDistant:
-		check = s.startEarlyCheck(request, expectsFile)
+		check, next = s.startEarlyCheck(request, expectsFile)
 	default:
 		check = earlyCheck{}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.threads.getState(request.thread).check = check
-	return id
+	return id, next
 }
 
-func (s *server) startEarlyCheck(request *lookup, expectsFile bool) earlyCheck {
-	check := earlyCheck{call: request.call, location: request.location, startTime: request.startTime}
+func (s *server) startEarlyCheck(request *lookup, expectsFile bool) (check earlyCheck, next remote.NextLookup) {
+	check = earlyCheck{call: request.call, location: request.location, startTime: request.startTime}
 	isRename := request.call.IsRename()
 	isWriter := request.leadsToOpen() && isWriting(request.openFlags) && request.openFlags&unix.O_CREAT == 0
+	var below []string
+	if !expectsFile {
+		below = listNamesBelow(request.call.ReadPath(), request.location.Name)
+	}
 	switch {
 	case expectsFile && isRename:
 		check.id = s.remote.StartRenameCheck(request.location)
-	case !expectsFile && (isRename || isWriter):
-		names := strings.Split(request.call.ReadPath(), "/")
-		if last := len(names) - 1; last > 0 && names[last-1] == request.location.Name {
-			check.location = model.Location{Name: names[last]}
-			check.id = s.remote.StartCheckBelow(request.location, names[last], isRename)
-		}
+	case len(below) > 1:
+		next.SkipsPages = true
+	case len(below) == 0:
+	case isRename || isWriter:
+		check.location, next.SkipsPages = model.Location{Name: below[0]}, isWriter
+		check.id = s.remote.StartCheckBelow(request.location, below[0], isRename)
+	default:
+		next.Name = below[0]
 	}
 	if check.id == 0 {
-		return earlyCheck{}
+		return earlyCheck{}, next
 	}
-	return check
+	return check, next
+}
+
+// listNamesBelow returns the names that follow the last directory of path that has the name directory.
+func listNamesBelow(path, directory string) []string {
+	names := slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" || name == "." })
+	for index := len(names) - 2; index >= 0; index-- {
+		if names[index] == directory {
+			return names[index+1:]
+		}
+	}
+	return nil
 }
 
 // recordDirectoryReply precedes a reply to request that has found a directory.

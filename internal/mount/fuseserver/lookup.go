@@ -134,7 +134,7 @@ func (s *server) prepareLookup(request *lookup) (options remote.LookupOptions, i
 	if expectsFile {
 		request.readCall()
 	}
-	checkID := s.prepareEarlyCheck(request, check, expectsFile)
+	checkID, next := s.prepareEarlyCheck(request, check, expectsFile)
 	if previous != nil && previous.isRepeatable && isRecent &&
 		previous.call == request.call && previous.location == request.location {
 		request.entry = previous.entry
@@ -147,6 +147,7 @@ func (s *server) prepareLookup(request *lookup) (options remote.LookupOptions, i
 			NeedsBytes: flags&(unix.O_WRONLY|unix.O_TRUNC) == 0, Cached: cached, CheckID: checkID,
 		}
 	}
+	options.Next = next
 	options.SkipsContent = request.call.IsKnown() && !request.isOpening
 	options.NeedsContent = request.isRetry // That open cannot be retried if the file loses its name.
 	return options, false

@@ -95,7 +95,7 @@ func ReadPage(view *statemachine.View, origin *Origin, request *protocol.PageReq
 	}
 	page := &protocol.Page{Lease: protocol.ReadLease{Directory: id}, IsExhaustive: true, TouchTime: directory.TouchTime}
 	start, remaining := MakeEntryKey(model.Location{Directory: id, Name: cmp.Or(request.Start, "\x00")}), request.Limit
-	view.Scan(start, kv.MakeKey(tableEntry, uint64(id)+1), func(key, value []byte) bool {
+	addEntry := func(key, value []byte) (needsMore bool) {
 		location := parseLocationKey(key)
 		if remaining == 0 {
 			page.More, page.Next = true, location.Name
@@ -119,8 +119,16 @@ func ReadPage(view *statemachine.View, origin *Origin, request *protocol.PageReq
 			page.Entries = append(page.Entries, makePageEntry(entry))
 		}
 		return true
-	})
-	if len(page.Entries) > 0 || page.IsExhaustive && !page.More || request.Limit == 0 {
+	}
+	if request.IsForOneName() {
+		if value := view.Get(start); value != nil {
+			addEntry(start, value)
+		}
+		page.More, page.Next = true, request.Start+"\x00"
+	} else {
+		view.Scan(start, kv.MakeKey(tableEntry, uint64(id)+1), addEntry)
+	}
+	if len(page.Entries) > 0 || page.IsExhaustive && (!page.More || request.IsForOneName()) || request.Limit == 0 {
 		view.Scope = statemachine.Scope(id)
 	}
 	return page
