@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,6 +15,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -33,7 +35,7 @@ var (
 		Name: "duplexfs_content_object_reads_total", Help: "Reads of object extents.",
 	})
 	cacheMisses = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "duplexfs_content_cache_misses_total", Help: "Reads of object extents that went to the bucket.",
+		Name: "duplexfs_content_cache_misses_total", Help: "Reads of object extents that waited for the bucket.",
 	})
 )
 
@@ -65,6 +67,8 @@ type objectRange struct {
 type cachedRange struct {
 	data      []byte
 	readCount atomic.Uint64
+	// downloadTime is on clock.Now, or 0 if data has not come from the bucket.
+	downloadTime time.Duration
 	// isReplaced means that the key has a newer version.
 	isReplaced atomic.Bool
 }
@@ -130,9 +134,11 @@ func (s *Service) ReadExtent(ctx context.Context, extent *model.Extent) ([]byte,
 			extent.Length, extent.SourceOffset, extent.Object.Size)
 	}
 	objectReads.Inc()
-	cached, err := s.cache.Get(ctx, objectRange{
-		*extent.Object, extent.SourceOffset, extent.Length,
-	}, otter.LoaderFunc[objectRange, *cachedRange](s.loadRange))
+	key, startTime := objectRange{*extent.Object, extent.SourceOffset, extent.Length}, clock.Now()
+	cached, err := s.cache.Get(ctx, key, otter.LoaderFunc[objectRange, *cachedRange](s.loadRange))
+	if err != nil || cached.downloadTime > startTime {
+		cacheMisses.Inc()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -172,12 +178,11 @@ func (s *Service) loadRange(ctx context.Context, source objectRange) (*cachedRan
 		diskCacheHits.Inc()
 		return &cachedRange{data: data}, nil
 	}
-	cacheMisses.Inc()
 	data := make([]byte, source.length)
 	if err := s.bucket.ReadRange(ctx, &source.object, source.offset, data); err != nil {
 		return nil, err
 	}
-	return &cachedRange{data: data}, nil
+	return &cachedRange{data: data, downloadTime: clock.Now()}, nil
 }
 
 // zeros backs the holes of sparse files. It is never written, so it occupies no physical memory.

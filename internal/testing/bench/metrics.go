@@ -43,3 +43,23 @@ func addMetrics(sums map[string]float64, address string) error {
 	}
 	return lines.Err()
 }
+
+// CacheCounts are the gateways' reads of objects, and those among them that have waited for the bucket.
+type CacheCounts struct {
+	ReadCount, MissCount float64
+}
+
+// StartCacheMeter returns a function that counts the reads of gateways since this call. It returns zeros if the metrics
+// of a gateway are unavailable, or if a restart has made them implausible.
+func StartCacheMeter(gateways []devcluster.NodeInfo) func() CacheCounts {
+	const reads, misses = "duplexfs_content_object_reads_total", "duplexfs_content_cache_misses_total"
+	before, beforeErr := SumMetrics(gateways)
+	return func() CacheCounts {
+		after, err := SumMetrics(gateways)
+		counts := CacheCounts{after[reads] - before[reads], after[misses] - before[misses]}
+		if beforeErr != nil || err != nil || counts.MissCount < 0 || counts.MissCount > counts.ReadCount {
+			return CacheCounts{}
+		}
+		return counts
+	}
+}

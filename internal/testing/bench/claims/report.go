@@ -81,10 +81,13 @@ func (r *Results) BuildReport() *Report {
 		Parameters: r.Parameters, Mounts: r.MountCount, PreparedDocuments: r.PreparedDocuments,
 		Save: r.Save.Summarize(), Stat: r.Actions[statAction].Summarize(), CachedRead: r.CachedRead.Summarize(),
 		MountToBucket: r.Visibility[fileSide].Summarize(), BucketToMount: r.Visibility[objectSide].Summarize(),
-		Read: r.Actions[readAction].Summarize(), StartDelay: r.StartDelay.Summarize(), NetworkFloor: map[string]bench.Latency{},
+		Read: r.Actions[readAction].Summarize(), StartDelay: r.StartDelay.Summarize(),
+		NetworkFloor:      map[string]bench.Latency{},
 		FinalCheckSeconds: bench.ComputeRatio(r.FinalCheckTime, time.Second),
 		FeedDelayMs:       r.FeedDelay.Milliseconds(),
-		VisibilityTrendMs: computeTrend(r.Timeline, func(second Second) int64 { return slices.Max(second.MaxVisibilityMs[:]) }),
+		VisibilityTrendMs: computeTrend(r.Timeline, func(second Second) int64 {
+			return slices.Max(second.MaxVisibilityMs[:])
+		}),
 		QueuedEventsTrend: computeTrend(r.Timeline, func(second Second) int64 { return second.QueuedEvents }),
 		OverrunMs:         r.Elapsed.Milliseconds() - int64(1000*r.Parameters.DurationSeconds),
 		LongestSlowPeriod: findLongestSlowPeriod(r.Timeline),
@@ -109,12 +112,15 @@ func (r *Results) BuildReport() *Report {
 	saveCount := counts[editAction] + counts[raceAction] + counts[createAction] + counts[replaceAction]
 	putCount := counts[putNewAction] + counts[overwriteAction] + counts[raceAction]
 	seconds := r.Elapsed.Seconds()
-	report.FileOperationRate, report.ActionRate = bench.ComputeRatio(operationCount, seconds), bench.ComputeRatio(actionCount, seconds)
+	report.FileOperationRate, report.ActionRate = bench.ComputeRatio(operationCount,
+		seconds), bench.ComputeRatio(actionCount, seconds)
 	report.SaveRate, report.PutRate = bench.ComputeRatio(saveCount, seconds), bench.ComputeRatio(putCount, seconds)
 	report.GetRate = bench.ComputeRatio(counts[getAction], seconds)
-	report.FileByteRate, report.ObjectByteRate = bench.ComputeRatio(r.Bytes[fileSide], seconds*1e6), bench.ComputeRatio(r.Bytes[objectSide], seconds*1e6)
+	report.FileByteRate, report.ObjectByteRate = bench.ComputeRatio(r.Bytes[fileSide],
+		seconds*1e6), bench.ComputeRatio(r.Bytes[objectSide], seconds*1e6)
 	for kind, cpuSeconds := range r.Usage.CPUSeconds {
-		report.Cores[kind], report.CPUPerOperation[kind] = bench.ComputeRatio(cpuSeconds, seconds), bench.ComputeRatio(cpuSeconds*1e6, operationCount)
+		report.Cores[kind], report.CPUPerOperation[kind] = bench.ComputeRatio(cpuSeconds,
+			seconds), bench.ComputeRatio(cpuSeconds*1e6, operationCount)
 		report.DiskByteRates[kind] = bench.ComputeRatio(r.Usage.WrittenMB[kind], seconds)
 		if r.Parameters.ActionRates != "" {
 			requestCount := counts[putNewAction] + counts[overwriteAction] + counts[getAction]
@@ -122,10 +128,12 @@ func (r *Results) BuildReport() *Report {
 		}
 	}
 	report.DailyPrice = bench.PriceRequests(r.BucketRequests, r.Elapsed, bench.Day)
-	report.WriteRequestsPerSave = bench.ComputeRatio(r.sumRequests("PutObject", "CopyObject", "DeleteObject", "DeleteObjects",
+	report.WriteRequestsPerSave = bench.ComputeRatio(r.sumRequests("PutObject", "CopyObject", "DeleteObject",
+		"DeleteObjects",
 		"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload"), saveCount)
-	report.ReadRequestsPerPut = bench.ComputeRatio(r.sumRequests("HeadObject", "ListObjectsV2", "ListObjectVersions"), putCount)
-	report.CacheHitRate = bench.ComputeRatio(report.CachedRead.Count, report.Read.Count)
+	report.ReadRequestsPerPut = bench.ComputeRatio(r.sumRequests("HeadObject", "ListObjectsV2", "ListObjectVersions"),
+		putCount)
+	report.CacheHitRate = bench.ComputeRatio(r.Cache.ReadCount-r.Cache.MissCount, r.Cache.ReadCount)
 	report.GetRequestsPerRead = bench.ComputeRatio(r.sumRequests("GetObject"),
 		counts[readAction]+counts[editAction]+counts[raceAction])
 	for index := range r.NetworkFloor {
@@ -160,8 +168,10 @@ func (r *Report) listMissedLimits() []string {
 	checkLimit("bucket_to_mount p99_ms", r.BucketToMount.P99, visibilityLimit.Milliseconds()+r.FeedDelayMs)
 	checkLimit("bucket_to_mount max_ms", r.BucketToMount.Max, bench.ConvergenceLimit.Milliseconds()+r.FeedDelayMs)
 	// A backlog has an upward trend if it grows by a quarter, plus a quarter of a second of work.
-	checkLimit("final visibility_trend_ms", float64(r.VisibilityTrendMs[1]), (5*r.VisibilityTrendMs[0]+time.Second.Milliseconds())/4)
-	checkLimit("final queued_events_trend", float64(r.QueuedEventsTrend[1]), (5*r.QueuedEventsTrend[0]+int64(r.PutRate+r.SaveRate))/4)
+	checkLimit("final visibility_trend_ms", float64(r.VisibilityTrendMs[1]),
+		(5*r.VisibilityTrendMs[0]+time.Second.Milliseconds())/4)
+	checkLimit("final queued_events_trend", float64(r.QueuedEventsTrend[1]),
+		(5*r.QueuedEventsTrend[0]+int64(r.PutRate+r.SaveRate))/4)
 	checkLimit("overrun_ms", float64(r.OverrunMs), time.Second.Milliseconds())
 	checkLimit("violations", float64(r.Violations), 0)
 	checkLimit("failed_operations", float64(r.FailedOperations), 0)

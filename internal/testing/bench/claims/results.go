@@ -61,6 +61,7 @@ type Results struct {
 	Edits            map[int]EditRange
 	Usage            bench.Usage
 	BucketRequests   map[string]int64
+	Cache            bench.CacheCounts
 
 	timelineMutex sync.Mutex
 	Timeline      []Second
@@ -153,7 +154,9 @@ func (r *Results) recordAction(kind actionKind, offset, latency time.Duration) {
 func (r *Results) recordSave(offset, latency time.Duration, documentSize int) {
 	if documentSize <= maxLimitedSaveSize {
 		r.Save.Record(latency)
-		r.updateSecond(offset, Second{Saves: 1, SlowSaves: countIfSlow(latency, saveLimit), MaxSaveMs: latency.Milliseconds()})
+		r.updateSecond(offset, Second{
+			Saves: 1, SlowSaves: countIfSlow(latency, saveLimit), MaxSaveMs: latency.Milliseconds(),
+		})
 	}
 }
 
@@ -171,10 +174,14 @@ func (r *Results) addEdits(edits map[int]EditRange) {
 	for rank, added := range edits {
 		merged := r.Edits[rank].merge(added)
 		if r.Edits[rank] = merged; merged.Count > merged.Last-merged.First+1 {
-			r.Problems.AddViolation("P5", fmt.Errorf("%d locked edits of the document of rank %d wrote only the sequences %d to %d", merged.Count, rank, merged.First, merged.Last))
+			r.Problems.AddViolation("P5",
+				fmt.Errorf("%d locked edits of the document of rank %d wrote only the sequences %d to %d", merged.Count, rank,
+					merged.First, merged.Last))
 		}
 	}
-	maps.DeleteFunc(r.Edits, func(rank int, _ EditRange) bool { return rank >= sharedEditRankLimit*r.Parameters.DocumentSets })
+	maps.DeleteFunc(r.Edits, func(rank int, _ EditRange) bool {
+		return rank >= sharedEditRankLimit*r.Parameters.DocumentSets
+	})
 }
 
 // MergeResults combines the results of all generators of one run, given in any order.
@@ -195,7 +202,8 @@ func MergeResults(parts []*Results) (*Results, error) {
 			return nil, fmt.Errorf("the results of generator %d have no Edits or no Timeline", part.GeneratorIndex)
 		}
 		if part.Parameters != total.Parameters || part.GeneratorIndex != index {
-			return nil, fmt.Errorf("got generator %d of run %+v, expected generator %d of run %+v", part.GeneratorIndex, part.Parameters, index, total.Parameters)
+			return nil, fmt.Errorf("got generator %d of run %+v, expected generator %d of run %+v", part.GeneratorIndex,
+				part.Parameters, index, total.Parameters)
 		}
 		if index > 0 {
 			total.addResults(part)

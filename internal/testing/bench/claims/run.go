@@ -130,7 +130,8 @@ func (g *generator) recordFeedFaults(ctx context.Context) {
 func (g *generator) waitForStart(ctx context.Context) error {
 	startTime := cmp.Or(g.config.StartTime, time.Now())
 	if g.config.StartTime.IsZero() && g.config.GeneratorCount > 1 {
-		readyTimes, err := exchangeMessages(ctx, g, "readiness", slices.Repeat([]int64{startTime.Unix()}, g.config.GeneratorCount))
+		readyTimes, err := exchangeMessages(ctx, g, "readiness",
+			slices.Repeat([]int64{startTime.Unix()}, g.config.GeneratorCount))
 		if err != nil {
 			return err
 		}
@@ -160,16 +161,17 @@ func (g *generator) applyLoad(ctx context.Context) error {
 	}
 	dispatchers := g.startDispatchers(ctx, cores)
 	defer stopDispatchers(dispatchers)
-	err = g.waitForStart(ctx)
-	if err != nil {
-		return err
-	}
-	slog.Info("starting the load", "seed", g.config.Seed, "duration", g.config.Duration)
 	// The first generator measures the gateways and the store.
 	metered := g.config.Cluster
 	if g.config.GeneratorIndex > 0 {
 		metered = &devcluster.Info{Mounts: metered.Mounts}
 	}
+	countCacheReads := bench.StartCacheMeter(metered.Gateways)
+	err = g.waitForStart(ctx)
+	if err != nil {
+		return err
+	}
+	slog.Info("starting the load", "seed", g.config.Seed, "duration", g.config.Duration)
 	countRequests, meter := bench.StartRequestMeter(ctx, metered), bench.StartUsageMeter(metered)
 	g.start = time.Now()
 
@@ -195,6 +197,7 @@ func (g *generator) applyLoad(ctx context.Context) error {
 	g.results.Elapsed, g.results.Usage = max(g.getElapsed(), g.config.Duration), meter.ReadUsage()
 	g.results.BucketRequests = countRequests()
 	background.Wait()
+	g.results.Cache = countCacheReads()
 	g.recordFeedFaults(ctx)
 	return nil
 }
@@ -249,7 +252,8 @@ func (e *execution) measureAction() error {
 			atomic.AddInt64(&e.results.DroppedActions, 1)
 			return nil
 		}
-		return fmt.Errorf("overloaded: %s did not start within %v of its schedule", actionDefinitions[e.kind].name, maxQueueDelay)
+		return fmt.Errorf("overloaded: %s did not start within %v of its schedule", actionDefinitions[e.kind].name,
+			maxQueueDelay)
 	}
 	e.selectLoadClient()
 	err := e.performAction()
