@@ -28,19 +28,22 @@ func (o *ownVersions) addVersion(key string, version model.VersionID) {
 	o.current[hashKeyVersion(key, version)] = struct{}{}
 }
 
+// hasVersion reports whether this process has created version of key.
+func (o *ownVersions) hasVersion(key string, version model.VersionID) bool {
+	hash := hashKeyVersion(key, version)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	_, isCurrent := o.current[hash]
+	_, isPrevious := o.previous[hash]
+	return (isCurrent || isPrevious) && version != bucket.NullVersion
+}
+
 // isEcho reports whether hints only announce this process's own writes.
 func (o *ownVersions) isEcho(key string, hints engine.Hints) bool {
 	created, markers := hints.Created, hints.Markers
 	if hints.Created, hints.Markers = nil, nil; !hints.IsEmpty() {
 		return false
 	}
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	isForeign := func(version model.VersionID) bool {
-		hash := hashKeyVersion(key, version)
-		_, isCurrent := o.current[hash]
-		_, isPrevious := o.previous[hash]
-		return !isCurrent && !isPrevious || version == bucket.NullVersion
-	}
+	isForeign := func(version model.VersionID) bool { return !o.hasVersion(key, version) }
 	return !slices.ContainsFunc(created, isForeign) && !slices.ContainsFunc(markers, isForeign)
 }

@@ -122,7 +122,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.fullCheckLimiter = rate.NewLimiter(fullCheckRate, fullCheckBurst)
 	s.readPositions = otter.Must(&otter.Options[model.InodeID, string]{MaximumSize: maxReadPositionCount})
 	s.engine.PrefetchForReader = dependencies.Content.PrefetchForReader
-	s.engine.UsedNames = &s.usedNames
+	s.engine.UsedNames, s.engine.HasCreatedVersion = &s.usedNames, s.ownVersions.hasVersion
 	s.store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, newUploadMonitor(s))
 	s.engine.Store, s.peerCopies = s.store, peercopy.New(node.ID(), node.Router(), node.Mux(), dependencies.Content.Upload)
 	s.engine.ImportKeys, s.engine.Permissions = s.importKeys, dependencies.Bucket

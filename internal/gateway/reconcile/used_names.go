@@ -72,6 +72,8 @@ func (s *Service) NoteFile(location model.Location) {
 	defer n.mutex.Unlock()
 	if n.members[model.Location{Directory: location.Directory}] != listingImported {
 		n.addNameLocked(location, nameFound)
+	} else if n.members[location] == nameAbsent { // A temporary file would otherwise cost a listing of its own.
+		n.members[location] = nameFound
 	}
 }
 

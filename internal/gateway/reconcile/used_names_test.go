@@ -64,3 +64,12 @@ func TestOnlyTheListingOfAnImportedDirectoryCoversItsFiles(t *testing.T) {
 	require.True(t, service.usedNames.HasName(partial))
 	require.False(t, service.usedNames.HasName(imported))
 }
+
+func TestFileThatAListingCoversIsNoLongerCheckedAsAbsent(t *testing.T) {
+	var service Service
+	temporary := model.Location{Directory: 1, Name: "file.tmp"}
+	service.NoteImportedListing(temporary.Directory)
+	service.NoteOpen(temporary, true)
+	service.NoteFile(temporary)
+	require.Contains(t, service.usedNames.listNames(), usedName{temporary, nameFound})
+}

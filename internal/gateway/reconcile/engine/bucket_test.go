@@ -43,7 +43,8 @@ type modelVersion struct {
 	writeTime time.Duration
 	// isLate marks a gateway write that took effect after the gateway could stop waiting for it.
 	isLate bool
-	// precedesRefusedDelete marks a version that existed when the store refused a delete of the gateway, and is newer than its base.
+	// precedesRefusedDelete marks a version that existed when the store refused a delete of the gateway, and is newer than
+	// its base.
 	precedesRefusedDelete bool
 	// exportTime is when a gateway write first made the bytes current at the key, or 0.
 	exportTime time.Duration
@@ -51,6 +52,8 @@ type modelVersion struct {
 
 // modelBucket implements engine.Store with the semantics of Amazon S3.
 type modelBucket struct {
+	answeredUploads []model.ObjectRef
+
 	world *world
 	// histories holds the versions of each key, newest first.
 	histories    map[string][]*modelVersion
@@ -70,7 +73,9 @@ func newModelBucket(w *world) *modelBucket {
 
 // findVersion returns a version of key, or the current one if id is empty. It returns nil for a delete marker.
 func (b *modelBucket) findVersion(key string, id model.VersionID) *modelVersion {
-	index := slices.IndexFunc(b.histories[key], func(version *modelVersion) bool { return id == "" || version.Version.Version == id })
+	index := slices.IndexFunc(b.histories[key], func(version *modelVersion) bool {
+		return id == "" || version.Version.Version == id
+	})
 	if index < 0 || b.histories[key][index].IsDeleteMarker {
 		return nil
 	}
@@ -78,12 +83,15 @@ func (b *modelBucket) findVersion(key string, id model.VersionID) *modelVersion 
 }
 
 // insertVersion adds a version at index of the history of key. An empty etag makes a delete marker.
-func (b *modelBucket) insertVersion(key string, index int, token, etag string, metadata map[string]string) *modelVersion {
+func (b *modelBucket) insertVersion(
+	key string, index int, token, etag string, metadata map[string]string,
+) *modelVersion {
 	b.versionCount++
 	id := model.VersionID(fmt.Sprint("v", b.versionCount))
 	version := &modelVersion{token: token, number: b.versionCount, writeTime: b.world.now}
 	version.ObjectRef = model.ObjectRef{Key: key, Version: id, ETag: etag, Size: uint64(len(token))}
-	version.IsDeleteMarker, version.Metadata.User, version.LastModified = etag == "", metadata, b.GetTime().Truncate(time.Second)
+	version.IsDeleteMarker, version.Metadata.User, version.LastModified = etag == "", metadata,
+		b.GetTime().Truncate(time.Second)
 	b.histories[key] = slices.Insert(b.histories[key], index, version)
 	announcement := &engine.Announcement{ETag: etag, Size: version.Size, WriteTime: b.GetTime().UnixNano()}
 	hints := engine.Hints{Created: []model.VersionID{id}, Trusted: announcement}
@@ -152,7 +160,9 @@ func (b *modelBucket) ScanHistory(_ context.Context, key string, visit func(*buc
 
 func (b *modelBucket) List(_ context.Context, query bucket.ListRequest) (*bucket.Page, error) {
 	marker := cmp.Or(query.ContinuationToken, query.StartAfter)
-	return b.listPage(bucket.VersionsRequest{Prefix: query.Prefix, Delimiter: query.Delimiter, KeyMarker: marker, Limit: query.Limit}, true)
+	return b.listPage(bucket.VersionsRequest{
+		Prefix: query.Prefix, Delimiter: query.Delimiter, KeyMarker: marker, Limit: query.Limit,
+	}, true)
 }
 
 func (b *modelBucket) ListVersions(_ context.Context, query bucket.VersionsRequest) (*bucket.Page, error) {
@@ -174,7 +184,8 @@ func (b *modelBucket) listPage(query bucket.VersionsRequest, onlyCurrent bool) (
 				continue
 			}
 			if component, _, isNested := strings.Cut(suffix, "/"); isNested && query.Delimiter != "" {
-				if prefix := query.Prefix + component + "/"; prefix != query.KeyMarker && prefix != page.NextKeyMarker && reserveItem(prefix, "") {
+				if prefix := query.Prefix + component + "/"; prefix != query.KeyMarker && prefix != page.NextKeyMarker &&
+					reserveItem(prefix, "") {
 					page.Prefixes = append(page.Prefixes, prefix)
 				}
 				continue
@@ -201,7 +212,17 @@ func (b *modelBucket) Upload(_ context.Context, upload *content.Upload) (model.O
 		}
 		etag = trimPartCount(etag) + "-1"
 	}
-	return b.writeConditionally("PUT", upload.Key, upload.Condition, token, etag, upload.UserMetadata, startCount)
+	object, err := b.writeConditionally("PUT", upload.Key, upload.Condition, token, etag, upload.UserMetadata, startCount)
+	if err == nil {
+		b.answeredUploads = append(b.answeredUploads, object)
+	}
+	return object, err
+}
+
+func (b *modelBucket) hasCreatedVersion(key string, version model.VersionID) bool {
+	return version != bucket.NullVersion && slices.ContainsFunc(b.answeredUploads, func(object model.ObjectRef) bool {
+		return object.Key == key && object.Version == version
+	})
 }
 
 func (b *modelBucket) Delete(_ context.Context, key string, condition bucket.Condition) (model.VersionID, error) {
@@ -216,7 +237,9 @@ func trimPartCount(etag string) string {
 }
 
 // writeConditionally also fails if key has gained a version since the bucket had startCount versions.
-func (b *modelBucket) writeConditionally(name, key string, condition bucket.Condition, token, etag string, metadata map[string]string, startCount int) (model.ObjectRef, error) {
+func (b *modelBucket) writeConditionally(
+	name, key string, condition bucket.Condition, token, etag string, metadata map[string]string, startCount int,
+) (model.ObjectRef, error) {
 	var written model.ObjectRef
 	apply := func() error {
 		current := b.findVersion(key, "")
@@ -235,7 +258,8 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 		version := b.insertVersion(key, 0, token, etag, metadata)
 		written, version.isLate, version.exportTime = version.ObjectRef, isLate, b.world.now
 		// Only an object client's bytes lose their race window across other versions. Their exportTime is 0.
-		if original := findOriginalVersion(b.histories[key][1:], token, etag); original != nil && (original == current || original.exportTime == 0) {
+		if original := findOriginalVersion(b.histories[key][1:], token, etag); original != nil &&
+			(original == current || original.exportTime == 0) {
 			version.exportTime = original.exportTime
 		}
 		return nil
@@ -270,7 +294,8 @@ func (b *modelBucket) writeConditionally(name, key string, condition bucket.Cond
 	return written, nil
 }
 
-// findOriginalVersion returns the version with token that is first in history, or that only late writes and copies with etag have followed, or nil.
+// findOriginalVersion returns the version with token that is first in history, or that only late writes and copies with
+// etag have followed, or nil.
 func findOriginalVersion(history []*modelVersion, token, etag string) *modelVersion {
 	for _, version := range history {
 		if !version.IsDeleteMarker && version.token == token {

@@ -86,6 +86,8 @@ type Engine struct {
 	PrefetchSuccessor func(previous, next *model.ObjectRef)
 	// PrefetchForReader, if not nil, is that of content.Service.
 	PrefetchForReader func(context.Context, *model.ObjectRef)
+	// HasCreatedVersion, if not nil, reports whether the reply to a write of this process has named version.
+	HasCreatedVersion func(key string, version model.VersionID) bool
 	// FormerOwner may be nil.
 	FormerOwner FormerOwner
 	// GenerateNonce returns a number that no other export has used.
@@ -175,7 +177,8 @@ func (s keyState) guardTransition(transition keytable.Transition) keytable.Trans
 }
 
 func (e *Engine) getRecord(ctx context.Context, key string) (*keytable.RecordReply, error) {
-	return keytable.GetRecord.Call(ctx, e.Caller, keytable.GetShard(key, e.Caller.ShardCount()), &keytable.KeyQuery{Key: key})
+	return keytable.GetRecord.Call(ctx, e.Caller, keytable.GetShard(key, e.Caller.ShardCount()),
+		&keytable.KeyQuery{Key: key})
 }
 
 // readSettledState returns the record of key once it has no intent.

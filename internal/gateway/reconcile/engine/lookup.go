@@ -113,7 +113,7 @@ func (e *Engine) checkFile(ctx context.Context, key string, entry *bucketsync.En
 	if intent := reply.Record.Intent; !isKnown && intent != nil && intent.IsDelete() {
 		isKnown = current == nil
 	} else if !isKnown && intent != nil && current != nil && current.Refusal == nil {
-		if isKnown, err = e.IsOwnWrite(ctx, current, intent.Nonce, &intent.Size); err != nil {
+		if isKnown, err = e.isWriteOfIntent(ctx, current, intent); err != nil {
 			return err
 		}
 	}

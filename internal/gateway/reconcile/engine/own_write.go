@@ -29,6 +29,16 @@ func (e *Engine) IsOwnWrite(ctx context.Context, object *bucket.Object, nonce ui
 	return e.isOriginalExport(ctx, object.Key, keytable.NewVersion(&object.ObjectRef), exportMetadata{id, replaced})
 }
 
+// isWriteOfIntent is IsOwnWrite without a listing if the reply has arrived, and only its outcome is not recorded yet.
+// That is the usual state of a file that is saved several times a second.
+func (e *Engine) isWriteOfIntent(ctx context.Context, object *bucket.Object, intent *keytable.Intent) (bool, error) {
+	id, _ := parseExportMetadata(object)
+	if id == intent.ID && e.HasCreatedVersion != nil && e.HasCreatedVersion(object.Key, object.Version) {
+		return true, nil
+	}
+	return e.IsOwnWrite(ctx, object, intent.Nonce, &intent.Size)
+}
+
 // identifyWriter examines the source of a newly discovered file. A failed request gives keytable.WriterUnknown.
 func (e *Engine) identifyWriter(ctx context.Context, object *bucket.Object) keytable.Writer {
 	id, replaced := parseExportMetadata(object)

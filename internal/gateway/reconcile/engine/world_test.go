@@ -130,9 +130,13 @@ type settings struct {
 }
 
 func newWorld(settings settings) *world {
-	w := &world{chooser: defaultChooser{}, simulator: statemachine.NewSimulator(registry, shardCount), now: startUptime, settings: settings, pointers: pointerSet{}}
+	w := &world{
+		chooser: defaultChooser{}, simulator: statemachine.NewSimulator(registry, shardCount), now: startUptime,
+		settings: settings, pointers: pointerSet{},
+	}
 	w.bucket, w.oracle, w.deleteNonces = newModelBucket(w), newOracle(w), map[uint64]bool{}
-	mustCall(w, namespace.CreateRoot.Operation, model.RootDirectory.Home(), &namespace.RootSettings{KeyLimit: keymap.MaxKeyBytes})
+	mustCall(w, namespace.CreateRoot.Operation, model.RootDirectory.Home(),
+		&namespace.RootSettings{KeyLimit: keymap.MaxKeyBytes})
 	w.requestID.Epoch = mustCall(w, namespace.AcquireLease.Operation, 1, &namespace.LeaseRecord{Host: hostName}).Epoch
 	for shard := range listShards() {
 		mustCall(w, namespace.StartRounds.Operation, shard, &wire.Empty{})
@@ -146,7 +150,9 @@ func listShards() iter.Seq[statemachine.ShardID] {
 	return slices.Values([]statemachine.ShardID{1, 2, 3})
 }
 
-func mustCall[Request, Response any](w *world, operation statemachine.Operation[Request, Response], shard statemachine.ShardID, request *Request) *Response {
+func mustCall[Request, Response any](
+	w *world, operation statemachine.Operation[Request, Response], shard statemachine.ShardID, request *Request,
+) *Response {
 	response, err := operation.Call(background, w.simulator, shard, request)
 	if err != nil {
 		panic(fmt.Sprintf("%s: %v", operation.Name, err))
@@ -175,7 +181,9 @@ type caller struct {
 
 func (c caller) ShardCount() int { return shardCount }
 
-func (c caller) Call(ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message) (response wire.Message, err error) {
+func (c caller) Call(
+	ctx context.Context, shard statemachine.ShardID, id statemachine.OperationID, request wire.Message,
+) (response wire.Message, err error) {
 	handler, _ := registry.GetHandler(id)
 	err = c.runWhenReady(func() (err error) {
 		if shard == c.shard && c.leaders[shard] != c.leader {
@@ -206,7 +214,10 @@ func (w *world) Resolve(_ context.Context, prefix string) (directory model.Inode
 	err = w.runWhenReady(func() error {
 		directory, depth = model.RootDirectory, 0
 		for _, name := range keymap.EncodePrefix(prefix) {
-			query := &namespace.FileQuery{Origin: namespace.Origin{NamesChecked: true}, File: model.FileRef{Location: model.Location{Directory: directory, Name: name}}}
+			query := &namespace.FileQuery{
+				Origin: namespace.Origin{NamesChecked: true},
+				File:   model.FileRef{Location: model.Location{Directory: directory, Name: name}},
+			}
 			result, err := namespace.Lookup.Call(background, w.simulator, directory.Home(), query)
 			if status.Is(err, status.NotFound) || err == nil && result.Reply.Snapshot.Stat.Kind != model.KindDirectory {
 				return nil
@@ -229,7 +240,7 @@ func (w *world) newEngine(c caller) *engine.Engine {
 	e := &engine.Engine{
 		Caller: c, Store: w.bucket, Pointers: w.pointers, Resolver: w, Clock: w,
 		IsSequential: true, Defaults: engine.Defaults{File: model.Attributes{Mode: 0o644}},
-		RaceWindow: w.raceWindow, ImportKeys: w.importKeys,
+		RaceWindow: w.raceWindow, ImportKeys: w.importKeys, HasCreatedVersion: w.bucket.hasCreatedVersion,
 		OrderWrites: func(_ context.Context, pair *namespace.WritePair) (*namespace.WriteOrder, error) {
 			return w.orderWrites(pair), nil
 		},
@@ -291,7 +302,8 @@ func (w *world) requeueHints(key string, hints engine.Hints) {
 }
 
 func (w *world) loadMarks(shard statemachine.ShardID, class keytable.Class) {
-	for _, key := range mustCall(w, keytable.ListMarks.Operation, shard, &keytable.MarkQuery{Class: class, Limit: maxStepCount}).Keys {
+	for _, key := range mustCall(w, keytable.ListMarks.Operation, shard,
+		&keytable.MarkQuery{Class: class, Limit: maxStepCount}).Keys {
 		w.getTask(key).needsExport = true
 	}
 }
@@ -460,7 +472,8 @@ func (w *world) advanceClock() {
 func (w *world) advanceWalks() {
 	w.stateVersion++
 	for shard := range listShards() {
-		if w.hasWalks = mustCall(w, bucketsync.AdvanceWalks.Operation, shard, &bucketsync.WalkPosition{}).Directory != 0; w.hasWalks {
+		if w.hasWalks = mustCall(w, bucketsync.AdvanceWalks.Operation, shard,
+			&bucketsync.WalkPosition{}).Directory != 0; w.hasWalks {
 			w.logStep("walk on shard %d", shard)
 			return
 		}
@@ -472,13 +485,15 @@ func (w *world) checkEmptyDirectories() {
 	w.hasEmptyChecks = false
 	w.stateVersion++
 	for shard := range listShards() {
-		mustCall(w, namespace.CheckEmptyDirectories.Operation, shard, mustCall(w, namespace.ListEmptyChecks.Operation, shard, &namespace.DirectoryPage{Limit: maxStepCount}))
+		mustCall(w, namespace.CheckEmptyDirectories.Operation, shard,
+			mustCall(w, namespace.ListEmptyChecks.Operation, shard, &namespace.DirectoryPage{Limit: maxStepCount}))
 	}
 }
 
 func (w *world) listDirectories() (directories []namespace.Directory) {
 	for shard := range listShards() {
-		directories = append(directories, mustCall(w, namespace.ListDirectories.Operation, shard, &namespace.DirectoryPage{Limit: maxStepCount}).Directories...)
+		directories = append(directories, mustCall(w, namespace.ListDirectories.Operation, shard,
+			&namespace.DirectoryPage{Limit: maxStepCount}).Directories...)
 	}
 	return directories
 }
