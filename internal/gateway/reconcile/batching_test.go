@@ -17,7 +17,7 @@ import (
 )
 
 func (s *scheduler) submitHints(keys []engine.KeyHints, isInteractive bool, timeout time.Duration) []HintResult {
-	return s.awaitHints(s.startHints(keys, isInteractive), timeout)
+	return s.awaitHints(context.Background(), s.startHints(keys, isInteractive), timeout)
 }
 
 // Node 1 leads shard 1 and has lost shard 2. Node 2 is down, and only shard 3 of its two has a new leader.

@@ -13,6 +13,10 @@
 // permissions before they are known. A multipart upload, a marker, the first key of a new prefix, and an old event are
 // always imported with requests.
 //
+// An import has the effect of the events of all versions that it skips. The leader remembers those and the ones that it
+// was asked for, and acknowledges their events without any work. So an event that has timed out costs nothing when it
+// returns, however long the imports of its key take.
+//
 // One directory uses at most directoryImportConcurrency workers. Its further events return to the queue, so that those
 // of other directories pass. Amazon SQS delivers nothing while 120,000 messages wait like that.
 //
@@ -26,7 +30,7 @@
 //
 // Each shard also scans its listed directories within --scan-rate. It scans at the full rate only if it has a reason,
 // such as a stale feed, an export, a difference or a new leader, and otherwise at idleScanRate. While the feed is
-// stale, a lookup or listing that has not been checked within checkLifetime checks the bucket, and fails if it cannot.
+// stale, a lookup or listing that has no recent check (see checkLifetime) checks the bucket, and fails if it cannot.
 //
 // # Exports
 //

@@ -1,7 +1,9 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -112,7 +114,7 @@ func (s *Service) sendEvents(
 var resultNotLeader = HintResult{status.NotLeader, "the node does not lead the shard of the key"}
 
 // serveEvents starts the work of every shard before it waits for any.
-func (s *Service) serveEvents(_ context.Context, batch *EventBatch) (*HintReply, error) {
+func (s *Service) serveEvents(ctx context.Context, batch *EventBatch) (*HintReply, error) {
 	results, indexes := make([]HintResult, len(batch.Keys)), make([]int, 0, len(batch.Keys))
 	for index := range batch.Keys {
 		if s.workers.imports.hasBacklog(batch.Keys[index].Key) {
@@ -130,7 +132,7 @@ func (s *Service) serveEvents(_ context.Context, batch *EventBatch) (*HintReply,
 		for position, index := range group {
 			request.Keys[position] = batch.Keys[index]
 		}
-		if wait, err := s.startHints(request); err == nil {
+		if wait, err := s.startHints(ctx, request); err == nil {
 			waits = append(waits, func() {
 				for position, result := range wait() {
 					results[group[position]] = result
@@ -144,8 +146,8 @@ func (s *Service) serveEvents(_ context.Context, batch *EventBatch) (*HintReply,
 	return &HintReply{Results: results}, nil
 }
 
-func (s *Service) serveHints(_ context.Context, request *HintRequest) (*HintReply, error) {
-	wait, err := s.startHints(request)
+func (s *Service) serveHints(ctx context.Context, request *HintRequest) (*HintReply, error) {
+	wait, err := s.startHints(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -155,21 +157,21 @@ func (s *Service) serveHints(_ context.Context, request *HintRequest) (*HintRepl
 	return nil, errTermEnded
 }
 
-// startHints queues the keys of request. wait returns their results within hintTimeout of this call,
-// or nil if the term has ended.
-func (s *Service) startHints(request *HintRequest) (wait func() []HintResult, err error) {
+// startHints queues the keys of request. wait returns their results within its timeout of this call, or nil if the
+// term has ended. After hintTimeout it also returns if the bucket is unreachable or a key has failed.
+func (s *Service) startHints(ctx context.Context, request *HintRequest) (wait func() []HintResult, err error) {
 	t, err := s.getTerm(request.Shard)
 	if err != nil {
 		return nil, err
 	}
 	keys := make([]engine.KeyHints, len(request.Keys))
 	for index, key := range request.Keys {
-		if !s.ownVersions.isEcho(key.Key, key.Hints) {
+		if !s.isHandled(&key) {
 			keys[index] = key
 		}
 	}
 	var call *hintCall
-	deadline := time.Now().Add(hintTimeout)
+	deadline := time.Now().Add(cmp.Or(request.Timeout, hintTimeout))
 	if request.IsInteractive {
 		call = t.scheduler.startHints(keys, true)
 		t.transitions.EndPacing() // the batch can hold the previous worker of a key
@@ -177,9 +179,21 @@ func (s *Service) startHints(request *HintRequest) (wait func() []HintResult, er
 		call = t.startEvents(keys)
 	}
 	return func() []HintResult {
-		if results := t.scheduler.awaitHints(call, time.Until(deadline)); t.leader.Context().Err() == nil {
-			return results
+		for {
+			results := t.scheduler.awaitHints(ctx, call, min(time.Until(deadline), hintTimeout))
+			if t.leader.Context().Err() != nil {
+				return nil
+			}
+			if !isOnlyInProgress(results) || time.Until(deadline) <= 0 || ctx.Err() != nil ||
+				s.health.IsBucketUnreachable() {
+				return results
+			}
 		}
-		return nil
 	}, nil
+}
+
+// isOnlyInProgress reports whether one of results is resultInProgress, and none is a failure.
+func isOnlyInProgress(results []HintResult) bool {
+	isFailure := func(result HintResult) bool { return result.Code != status.OK && result != resultInProgress }
+	return slices.Contains(results, resultInProgress) && !slices.ContainsFunc(results, isFailure)
 }

@@ -24,6 +24,8 @@ const (
 	eventBatchLength = 512
 	// hintTimeout keeps one slow key from delaying the acknowledgement of the others in its batch.
 	hintTimeout = 2 * time.Second
+	// interactiveTimeout is long, because a repeated request waits for an import that begins after it.
+	interactiveTimeout = time.Minute
 	// eventTimeout covers a failover. Two are below the visibility timeout of a slow queue.
 	eventTimeout      = 3 * time.Second
 	hintRetryInterval = 100 * time.Millisecond
@@ -172,9 +174,14 @@ func (s *Service) importOnce(
 	getShard := func(key *engine.KeyHints) statemachine.ShardID {
 		return keytable.GetShard(key.Key, s.node.ShardCount())
 	}
+	var timeout time.Duration
+	if isInteractive && !getStuckKeys(ctx).hasAnyKey() {
+		timeout = interactiveTimeout
+	}
 	keytable.GroupByShard(keys, getShard, func(shard statemachine.ShardID, group []engine.KeyHints) {
 		for batch := range slices.Chunk(group, eventBatchLength) {
-			results, err := s.sendHints(ctx, &HintRequest{Shard: shard, Keys: batch, IsInteractive: isInteractive})
+			request := &HintRequest{Shard: shard, Keys: batch, IsInteractive: isInteractive, Timeout: timeout}
+			results, err := s.sendHints(ctx, request)
 			for index, key := range batch {
 				if err != nil {
 					failed, cause = append(failed, failedKey{key, status.GetCode(err), err}), err

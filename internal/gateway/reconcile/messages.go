@@ -23,6 +23,8 @@ type HintRequest struct {
 	Keys  []engine.KeyHints
 	// IsInteractive says that a file operation waits for the reply.
 	IsInteractive bool
+	// Timeout, if not 0, replaces hintTimeout.
+	Timeout time.Duration
 }
 
 // EventBatch asks a node to import keys of any shards.

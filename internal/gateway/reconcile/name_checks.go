@@ -32,7 +32,12 @@ const (
 	// checkLifetime is how long reads share one check while the feed is stale. Without it, each
 	// holder of a popular lock would wait for bucket requests of its own.
 	checkLifetime = 5 * time.Second
-	flushTimeout  = 5 * time.Second
+	// Beyond recheckRate repeated checks per second, one lasts for maxCheckLifetime, so that the requests of a busy
+	// gateway leave the bucket to the imports that end the delay. With the caches of hosts that stays below 30 s.
+	recheckRate      = 50
+	recheckBurst     = 20 * recheckRate
+	maxCheckLifetime = 25 * time.Second
+	flushTimeout     = 5 * time.Second
 )
 
 var (
@@ -48,7 +53,8 @@ func (s *Service) NeedsCheck(location model.Location) bool {
 		return false
 	}
 	checkTime, isChecked := s.checkTimes.GetIfPresent(location)
-	return !isChecked || clock.Now()-checkTime > checkLifetime
+	age := clock.Now() - checkTime
+	return !isChecked || age > maxCheckLifetime || age > checkLifetime && s.recheckLimiter.Allow()
 }
 
 // recordCheck runs check, which compares location with the bucket.

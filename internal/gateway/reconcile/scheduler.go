@@ -85,7 +85,9 @@ type task struct {
 	// pool is where the task is queued, or nil.
 	pool *workqueue.Pool[job]
 	// runningPool is that of the task's worker, or nil.
-	runningPool   *workqueue.Pool[job]
+	runningPool *workqueue.Pool[job]
+	// startTime is when that worker began.
+	startTime     time.Duration
 	needsExport   bool
 	isDelayed     bool
 	isInteractive bool
@@ -157,6 +159,7 @@ func (s *scheduler) getOrAddTask(key string) *task {
 var (
 	// resultInProgress is the result of work that has neither finished nor failed.
 	resultInProgress = HintResult{status.Pending, "the work is still in progress"}
+	errSlowWorker    = status.Errorf(status.Overloaded, "the key waits for an earlier import or export")
 	errTooManyTasks  = status.Errorf(status.Overloaded, "the shard has too many keys in progress")
 )
 
@@ -181,7 +184,8 @@ func (s *scheduler) startHints(keys []engine.KeyHints, isInteractive bool) *hint
 	return call
 }
 
-// queueHints reports success at once for empty hints.
+// queueHints reports success at once for empty hints. The events of a key whose worker has outlasted hintTimeout get
+// their import too, but fail at once, so that they do not delay the acknowledgement of the others in their batch.
 func (s *scheduler) queueHints(keys []awaitedHints, isInteractive bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -198,19 +202,24 @@ func (s *scheduler) queueHints(keys []awaitedHints, isInteractive bool) {
 		t := s.getOrAddTask(key.Key)
 		t.hints.Merge(key.Hints)
 		t.hintTime = cmp.Or(t.hintTime, clock.Now())
+		if !isInteractive && t.runningPool != nil && clock.Now()-t.startTime > hintTimeout {
+			waiter.setResult(errSlowWorker)
+			continue
+		}
 		t.waiters, t.isInteractive = append(t.waiters, waiter), t.isInteractive || isInteractive
 		s.dispatchTask(t)
 	}
 }
 
 // awaitHints returns the result for each key of call, after at most timeout. The work continues afterwards.
-func (s *scheduler) awaitHints(call *hintCall, timeout time.Duration) []HintResult {
+func (s *scheduler) awaitHints(ctx context.Context, call *hintCall, timeout time.Duration) []HintResult {
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case <-call.done:
 		return call.results
 	case <-timer.C:
+	case <-ctx.Done():
 	case <-s.ctx.Done():
 	}
 	s.mutex.Lock()
@@ -402,7 +411,7 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool[job]) {
 		s.beginExport(t, hints.NeedsExport)
 	}
 	t.isExportNext = t.needsExport
-	takeTime := clock.Now()
+	t.startTime = clock.Now()
 	s.mutex.Unlock()
 	var err error
 	if !hints.IsEmpty() && !s.workers.areImportsStopped() {
@@ -431,7 +440,7 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool[job]) {
 	case t.hints.IsEmpty():
 		t.hintTime = 0
 	case !hints.IsEmpty():
-		t.hintTime = takeTime
+		t.hintTime = t.startTime
 	}
 	s.dispatchTask(t)
 }

@@ -76,9 +76,10 @@ type Service struct {
 	scanLimiter, idleScanLimiter *rate.Limiter
 	// auditedVersions holds the hashes of the noncurrent versions that a scan has had audited.
 	auditedVersions *otter.Cache[uint64, struct{}]
-	ownVersions     ownVersions
+	// ownVersions has the writes of this process, and importedVersions those of engine.Engine.RecordHandled.
+	ownVersions, importedVersions versionSet
 
-	eagerImportLimiter, checkLimiter, fullCheckLimiter *rate.Limiter
+	eagerImportLimiter, checkLimiter, fullCheckLimiter, recheckLimiter *rate.Limiter
 	// readPositions holds the name that a host has last had verified in a directory.
 	readPositions *otter.Cache[model.InodeID, string]
 
@@ -120,9 +121,11 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.eagerImportLimiter = rate.NewLimiter(rate.Limit(eagerRate), int(eagerRate*eagerImportBurst.Seconds()))
 	s.checkLimiter = rate.NewLimiter(rate.Limit(config.CheckRate), 1+config.CheckRate/int(time.Second/checkInterval/2))
 	s.fullCheckLimiter = rate.NewLimiter(fullCheckRate, fullCheckBurst)
+	s.recheckLimiter = rate.NewLimiter(recheckRate, recheckBurst)
 	s.readPositions = otter.Must(&otter.Options[model.InodeID, string]{MaximumSize: maxReadPositionCount})
 	s.engine.PrefetchForReader = dependencies.Content.PrefetchForReader
 	s.engine.UsedNames, s.engine.HasCreatedVersion = &s.usedNames, s.ownVersions.hasVersion
+	s.engine.RecordHandled = s.importedVersions.addVersions
 	s.store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, newUploadMonitor(s))
 	s.engine.Store, s.peerCopies = s.store, peercopy.New(node.ID(), node.Router(), node.Mux(), dependencies.Content.Upload)
 	s.engine.ImportKeys, s.engine.Permissions = s.importKeys, dependencies.Bucket

@@ -22,7 +22,7 @@ type store struct {
 	*bucket.Client
 	content     *content.Service
 	upload      peercopy.UploadFunc
-	ownVersions *ownVersions
+	ownVersions *versionSet
 	uploads     *uploadMonitor
 	// lastUploadTime is the clock.Now() after the last export of a file's bytes.
 	lastUploadTime *atomic.Int64
@@ -35,7 +35,7 @@ type deletion struct {
 }
 
 func newStore(
-	client *bucket.Client, contentService *content.Service, versions *ownVersions, uploads *uploadMonitor,
+	client *bucket.Client, contentService *content.Service, versions *versionSet, uploads *uploadMonitor,
 ) *store {
 	s := &store{Client: client, upload: contentService.Upload, ownVersions: versions, uploads: uploads}
 	s.content, s.lastUploadTime = contentService, new(atomic.Int64)
@@ -64,7 +64,7 @@ func (s *store) Upload(ctx context.Context, upload *content.Upload) (model.Objec
 	defer s.uploads.finishUpload(upload)
 	object, err := s.upload(ctx, upload)
 	if err == nil {
-		s.ownVersions.addVersion(upload.Key, object.Version)
+		s.ownVersions.addVersions(upload.Key, object.Version)
 	}
 	if upload.Snapshot.Stat.Size > 0 {
 		s.lastUploadTime.Store(int64(clock.Now()))
@@ -81,7 +81,7 @@ func (s *store) Delete(ctx context.Context, key string, condition bucket.Conditi
 		return "", err
 	}
 	if result.Err == nil {
-		s.ownVersions.addVersion(key, result.Marker)
+		s.ownVersions.addVersions(key, result.Marker)
 	}
 	return result.Marker, result.Err
 }

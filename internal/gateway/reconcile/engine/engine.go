@@ -96,10 +96,15 @@ type Engine struct {
 	CoveredPrefixes *otter.Cache[string, struct{}]
 	// SkippedDeletes belongs to Term.
 	SkippedDeletes *SkippedDeletes
+	// RecordHandled, if not nil, receives the versions of key whose events have had their effect, whether or not they
+	// have arrived.
+	RecordHandled func(key string, versions ...model.VersionID)
 	// UsedNames may be nil.
 	UsedNames UsedNames
 
 	exportMetadata *otter.Cache[versionKey, exportMetadata]
+	// successors has the version directly above another.
+	successors *otter.Cache[versionKey, model.VersionID]
 	// IsSequential keeps every request on the calling goroutine, for deterministic simulation.
 	IsSequential bool
 }
@@ -112,6 +117,7 @@ type Key struct {
 	SettleTime time.Duration
 	// hasSentWrite means that SettleTime belongs to a write of this term.
 	hasSentWrite bool
+	skipped      skippedVersions
 	// refusedNonce is that of the last intent whose write the store refused.
 	refusedNonce uint64
 	// auditDeadline, if not 0, is when audits stop waiting for metadata that the store withholds.

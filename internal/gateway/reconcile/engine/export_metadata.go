@@ -14,7 +14,7 @@ import (
 
 const (
 	exportMetadataCapacity = 100_000
-	prefetchConcurrency    = 32
+	prefetchConcurrency    = 64
 )
 
 // exportMetadata is that of one version. Its id is empty if an object client wrote the version.
@@ -29,10 +29,10 @@ type versionKey struct {
 }
 
 // EnableAuditCache makes audits fetch metadata concurrently and remember it; that of a version never
-// changes. Without it, the audit of a popular key after an outage of the feed outlasts the wait of
-// its events, which are then delivered and audited again without end.
+// changes. They also remember long listings.
 func (e *Engine) EnableAuditCache() {
 	e.exportMetadata = otter.Must(&otter.Options[versionKey, exportMetadata]{MaximumSize: exportMetadataCapacity})
+	e.successors = otter.Must(&otter.Options[versionKey, model.VersionID]{MaximumSize: successorCapacity})
 }
 
 func (e *Engine) getExportMetadata(ctx context.Context, key string, version model.VersionID) (exportMetadata, error) {

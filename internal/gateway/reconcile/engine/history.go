@@ -32,17 +32,25 @@ type historyItem struct {
 // them does not exist, that is the whole history.
 func (e *Engine) readHistory(ctx context.Context, key string, versions ...model.VersionID) ([]historyItem, error) {
 	var history []historyItem
-	remainingCount := len(versions)
+	remainingCount, isRequested := len(versions), makeVersionSet(versions)
 	err := e.Store.ScanHistory(ctx, key, func(version *bucket.Version) bool {
 		history = append(history, historyItem{
 			keytable.NewVersion(&version.ObjectRef), version.IsDeleteMarker, version.LastModified,
 		})
-		if slices.Contains(versions, version.Version) {
+		if isRequested[version.Version] {
 			remainingCount--
 		}
 		return remainingCount > 0
 	})
 	return history, err
+}
+
+func makeVersionSet(versions []model.VersionID) map[model.VersionID]bool {
+	set := make(map[model.VersionID]bool, len(versions))
+	for _, version := range versions {
+		set[version] = true
+	}
+	return set
 }
 
 // readHistoryToCurrent is readHistory down to the last known version. The steps of one import share its request.
@@ -165,13 +173,20 @@ func (e *Engine) auditVersions(
 			return err
 		}
 	}
+	suspects = e.removeUnshadowed(ctx, state.Name, suspects)
+	if len(suspects) == 0 {
+		state.auditDeadline = 0
+		return nil
+	}
 	history, err := e.readHistory(ctx, state.Name, suspects...)
+	e.rememberSuccessors(state.Name, history)
+	isSuspect := makeVersionSet(suspects)
 	e.prefetchExportMetadata(ctx, state.Name, history, func(index int) bool {
-		return index+1 < len(history) && slices.Contains(suspects, history[index+1].ID)
+		return index+1 < len(history) && isSuspect[history[index+1].ID]
 	})
 	for index := 1; err == nil && index < len(history); index++ {
 		above, suspect := history[index-1], history[index]
-		if !slices.Contains(suspects, suspect.ID) {
+		if !isSuspect[suspect.ID] {
 			continue
 		}
 		var isShadowed bool

@@ -58,10 +58,10 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		if err != nil || hints.areKnownTo(&state.Record) {
 			return err
 		}
-		state.listedHistory = hints.History
+		state.listedHistory, key.skipped.handled = hints.History, nil
 		ctx := ctx
 		if len(hints.Created) > 0 { // Later writes can have followed the announced ones, and the base is below them.
-			ctx = bucket.WithHistoryLength(ctx, 2*len(hints.Created)+3)
+			ctx = bucket.WithHistoryLength(ctx, 4*len(hints.Created)+1)
 		}
 		isNew := state.Record.Sequence == 0
 		mayBeDeleted := len(hints.Markers) > 0 || hints.HasOtherEvent
@@ -102,7 +102,11 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 			return err
 		}
 		e.confirmCheckingImport(usedName, current)
-		return e.auditVersions(ctx, state, hints.Created, getVersionID(current))
+		err = e.auditVersions(ctx, state, hints.Created, getVersionID(current))
+		if err == nil {
+			e.recordHandledVersions(key, &hints, current)
+		}
+		return err
 	})
 }
 

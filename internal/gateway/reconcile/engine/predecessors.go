@@ -19,8 +19,9 @@ import (
 
 const (
 	// maxPredecessorCount bounds the HEAD requests for the first stat of one key, which has a timeout.
-	maxPredecessorCount    = 4096
-	predecessorConcurrency = 64
+	maxPredecessorCount       = 4096
+	predecessorConcurrency    = 128
+	maxPredecessorBatchLength = 1024
 )
 
 // isFirstVersion reports whether page proves that its version at index replaced no object.
@@ -73,31 +74,45 @@ func (e *Engine) inheritFromPredecessors(
 	if err != nil {
 		return err
 	}
-	return e.inheritFromVersions(ctx, metadata, object.Key, newest, predecessors.versions, maxPredecessorCount)
+	return e.inheritFromVersions(ctx, metadata, &permissionSearch{
+		key: object.Key, newest: newest, versions: predecessors.versions,
+		maxCount: maxPredecessorCount, firstBatchLength: 1,
+		headVersion: func(ctx context.Context, version model.VersionID) (*bucket.Object, error) {
+			return e.headListedObject(ctx, object.Key, version)
+		},
+	})
 }
 
-// inheritFromVersions is inheritFromPredecessors for maxCount and for versions, which are the newest predecessors of
-// newest at key. newest is nil if it no longer exists.
+// permissionSearch has the newest predecessors of newest at key. newest is nil if it no longer exists.
+type permissionSearch struct {
+	key      string
+	newest   *bucket.Object
+	versions []model.VersionID
+	// maxCount replaces maxPredecessorCount. firstBatchLength versions are read together.
+	maxCount, firstBatchLength int
+	headVersion                func(context.Context, model.VersionID) (*bucket.Object, error)
+}
+
+// inheritFromVersions is inheritFromPredecessors for the versions of search.
 func (e *Engine) inheritFromVersions(
-	ctx context.Context, metadata *namespace.Metadata, key string, newest *bucket.Object, versions []model.VersionID,
-	maxCount int,
+	ctx context.Context, metadata *namespace.Metadata, search *permissionSearch,
 ) error {
-	missing := metadata.Missing & protocol.SetPermissions
+	missing, versions := metadata.Missing&protocol.SetPermissions, search.versions
 	var boundary HistoryBoundary
-	boundary.AddVersion(newest)
+	boundary.AddVersion(search.newest)
 	// Each batch is about four times as long as the last, so a recent version with permissions costs few requests.
 	for start, end := 0, 0; end < len(versions); start = end {
-		if start == maxCount {
+		if start == search.maxCount {
 			slog.Warn("object has too many versions without permissions, so its mode is restricted",
-				"key", key, "version_count", start)
+				"key", search.key, "version_count", start)
 			supplyPermissions(metadata, missing, &model.Attributes{})
 			break
 		}
-		end = min(4*start+1, start+predecessorConcurrency, len(versions), maxCount)
+		end = min(4*start+search.firstBatchLength, start+maxPredecessorBatchLength, len(versions), search.maxCount)
 		predecessors := make([]*bucket.Object, end-start)
 		if err := e.runConcurrently(ctx, len(predecessors), predecessorConcurrency,
 			func(ctx context.Context, index int) (err error) {
-				predecessors[index], err = e.headListedObject(ctx, key, versions[start+index])
+				predecessors[index], err = search.headVersion(ctx, versions[start+index])
 				return err
 			}); err != nil {
 			return err

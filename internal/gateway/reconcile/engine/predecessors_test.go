@@ -30,6 +30,8 @@ func (s plainHistoryStore) ScanHistory(_ context.Context, _ string, visit func(*
 	return nil
 }
 
+func (plainHistoryStore) CanReorderWrites() bool { return false }
+
 func (plainHistoryStore) Head(_ context.Context, key string, version model.VersionID) (*bucket.Object, error) {
 	return &bucket.Object{ObjectRef: model.ObjectRef{Key: key, Version: version}}, nil
 }
@@ -51,7 +53,7 @@ func TestBacklogOfPlainVersionsRestrictsNoPermissions(t *testing.T) {
 	for _, base := range []model.VersionID{model.VersionID(strconv.Itoa(backlogCount)), "purged"} {
 		engine := &Engine{Store: plainHistoryStore{predecessorCount: backlogCount}}
 		request := &keytable.Import{Kind: model.KindFile, Missing: protocol.SetPermissions}
-		state := keyState{
+		state := keyState{Key: &Key{Name: "file"},
 			RecordReply: &keytable.RecordReply{Record: keytable.Record{Base: keytable.Version{ID: base, ETag: "etag"}}},
 		}
 		require.NoError(t, engine.addSkippedPermissions(t.Context(), request, &bucket.Object{

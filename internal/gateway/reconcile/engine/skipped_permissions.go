@@ -68,9 +68,21 @@ func (e *Engine) addSkippedPermissions(
 		predecessors.versions = predecessors.versions[:min(len(predecessors.versions), maxPredecessorCount)]
 	}
 	metadata := &namespace.Metadata{Kind: request.Kind, Attributes: request.Attributes, Missing: request.Missing}
-	err = e.inheritFromVersions(ctx, metadata, object.Key, object, predecessors.versions, maxCount)
+	search := &permissionSearch{
+		key: object.Key, newest: object, versions: predecessors.versions, maxCount: maxCount, firstBatchLength: 1,
+		headVersion: func(ctx context.Context, version model.VersionID) (*bucket.Object, error) {
+			return e.headSkippedVersion(ctx, state.Key, version)
+		},
+	}
+	if predecessors.hasBase { // No other import reads these versions, and each round delays a popular key.
+		search.firstBatchLength = maxPredecessorBatchLength
+	}
+	err = e.inheritFromVersions(ctx, metadata, search)
 	if err != nil {
 		return err
+	}
+	if predecessors.hasBase && !e.Store.CanReorderWrites() {
+		state.skipped.selectHandled(object, predecessors.versions)
 	}
 	if supplied := request.Missing &^ metadata.Missing; supplied != 0 {
 		request.HasSkippedPermissions, request.Skipped = true, &keytable.SkippedVersions{

@@ -68,6 +68,8 @@ type world struct {
 	running *actor
 	leaders [shardCount + 1]*leader
 	events  []engine.KeyHints
+	// handledVersions has the results of engine.Engine.RecordHandled.
+	handledVersions []model.ObjectRef
 	// program holds the user operations that have not started. With usersFirst they start as early as
 	// possible by default, and otherwise only after convergence.
 	program    []operation
@@ -260,6 +262,7 @@ func (w *world) newEngine(c caller) *engine.Engine {
 			return err == nil && results.Applied[0], err
 		},
 	}
+	e.RecordHandled = w.recordHandledVersions
 	if w.hasUsedNames {
 		e.UsedNames = &modelUsedNames{world: w, versionNumbers: map[string]int{}}
 	}
@@ -454,6 +457,8 @@ func (w *world) deliverEvent(index int) {
 	}
 	if w.needsScan = w.needsScan || isLost; isLost {
 		w.oracle.hasLostEvent = true
+	} else if w.isHandled(event) {
+		w.logStep("  an import has handled it")
 	} else if w.trustsEvents && event.Hints.Trusted != nil {
 		w.startNewKeyImport(event)
 	} else {
