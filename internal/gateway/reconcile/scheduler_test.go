@@ -144,3 +144,20 @@ func TestContinuousHintsDoNotStarveAnExport(t *testing.T) {
 	s.addMark("a")
 	waitUntil(t, func() bool { return isExported.Load() && s.countTasks() == 0 })
 }
+
+func TestEventBehindASlowWorkerFailsAtOnceAndIsImported(t *testing.T) {
+	started, release, imported := make(chan struct{}), make(chan struct{}), make(chan engine.Hints, 1)
+	s := startScheduler(t, fakeWorker{
+		importKey: func(_ string, hints engine.Hints) error { imported <- hints; return nil },
+		exportKey: func(string) error { close(started); <-release; return nil },
+	})
+	s.addMark("a")
+	<-started
+	s.mutex.Lock()
+	s.tasks["a"].startTime -= hintTimeout
+	s.mutex.Unlock()
+	require.Equal(t, []HintResult{newHintResult(errSlowWorker)},
+		s.submitHints(announceVersion("a", "v1"), false, time.Hour))
+	close(release)
+	require.Equal(t, []model.VersionID{"v1"}, (<-imported).Created)
+}
