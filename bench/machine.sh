@@ -10,7 +10,8 @@ usage: $0 certificates TLS_ROOT MAX_MEMBERS
 Copy TLS_ROOT to every machine. INDEX counts from 0 among the machines of one role. Each FLAG goes to the
 started processes. Every role writes STATE_DIRECTORY/cluster.json. The ports are 7400 to 7402 and 9000.
 Environment: DUPLEXFS (./duplexfs), LOG_DIRECTORY (STATE_DIRECTORY), MOUNTS (34 per host), PROFILE (s3),
-DOCUMENTS (1000000), SIZE_DIVISOR (64), METRICS (if set, mounts serve metrics on loopback from port 7501).
+DOCUMENTS (1000000), SIZE_DIVISOR (64), METRICS (if set, mounts serve metrics on loopback from port 7501),
+STORE_NAME (a host name with the addresses of all store nodes, over which each gateway then spreads its requests).
 TEXT
   exit 2
 }
@@ -34,8 +35,8 @@ IFS=, read -ra gateways <<<"$6"
 shift 6
 log_directory=${LOG_DIRECTORY:-$data_directory} profile=${PROFILE:-s3} documents=${DOCUMENTS:-1000000} size_divisor=${SIZE_DIVISOR:-64}
 secret_key=$(<"$tls_root/secret-key")
-# A store node keeps the bodies that it receives, so each gateway uses a different one, and each generator all.
-endpoint=http://${stores[index % ${#stores[@]}]}:9000
+# A store node keeps the bodies that it receives, so each generator uses all, and each gateway all or a different one.
+endpoint=http://${STORE_NAME:-${stores[index % ${#stores[@]}]}}:9000
 mkdir -p "$data_directory" "$log_directory"
 
 start_process() { "$duplexfs" "${@:2}" >>"$log_directory/$1.log" 2>&1 </dev/null & }

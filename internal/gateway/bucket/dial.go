@@ -8,9 +8,12 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
+	"slices"
 	"time"
 )
 
@@ -43,10 +46,32 @@ func formatHostPort(address *url.URL) string {
 	return net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), "80"))
 }
 
+type addressLookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
+
+// dialAnyAddress tries a random address of a host that has several. A net.Dialer alone always takes the first, so that
+// one server of the store would get all requests of a gateway.
+func dialAnyAddress(ctx context.Context, hostPort string, lookupAddresses addressLookup) (net.Conn, error) {
+	host, port, _ := net.SplitHostPort(hostPort)
+	addresses, _ := lookupAddresses(ctx, "ip", host) // The last attempt reports any error.
+	if len(addresses) > 1 {
+		isIPv4 := addresses[0].Unmap().Is4() // The resolver sorts a usable family first.
+		addresses = slices.DeleteFunc(addresses, func(other netip.Addr) bool { return other.Unmap().Is4() != isIPv4 })
+	}
+	if len(addresses) > 1 {
+		address := addresses[rand.IntN(len(addresses))].Unmap()
+		randomDialer := net.Dialer{Timeout: dialTimeout / 2}
+		stream, err := randomDialer.DialContext(ctx, "tcp", net.JoinHostPort(address.String(), port))
+		if err == nil {
+			return stream, nil
+		}
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+}
+
 func (d *dialer) dial(ctx context.Context) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	plain, err := new(net.Dialer).DialContext(ctx, "tcp", formatHostPort(cmp.Or(d.proxy, d.address)))
+	plain, err := dialAnyAddress(ctx, formatHostPort(cmp.Or(d.proxy, d.address)), net.DefaultResolver.LookupNetIP)
 	if err != nil {
 		return nil, err
 	}
