@@ -16,7 +16,7 @@ import (
 const (
 	interactiveConcurrency = 256
 	importConcurrency      = 1024
-	smallExportConcurrency = 512
+	smallExportConcurrency = 1024
 	largeExportConcurrency = 64
 	// Moves adapt to throttling and to latency, because they share the store with the user's services.
 	initialMoveConcurrency = 64
