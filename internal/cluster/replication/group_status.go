@@ -17,7 +17,7 @@ type GroupStatus struct {
 	WorkCount uint64
 	// Target is the last argument of SetReplicas. Voters and Learners are sorted.
 	Target, Voters, Learners []NodeID
-	// Current lists, on the leader, the voters that are live, are caught up and know the membership.
+	// Current lists, on the leader, the voters that are live, lag by at most a few seconds and know the membership.
 	Current []NodeID
 	// Healthy is set on the leader if the voters equal the target and all are current.
 	Healthy bool
@@ -63,7 +63,8 @@ func (r *replica) getStatus() GroupStatus {
 	if group.IsLeader {
 		group.Current = []NodeID{r.runtime.config.NodeID}
 		for _, remote := range r.remotes {
-			if !remote.IsLearner && remote.maxCommitIndex >= r.membershipIndex && r.isCaughtUp(remote) {
+			if !remote.IsLearner && remote.maxCommitIndex >= r.membershipIndex &&
+				r.hasReachedIndex(remote, r.leadership.lagIndexes[0]) {
 				group.Current = append(group.Current, remote.peer.node)
 			}
 		}

@@ -17,6 +17,8 @@ const (
 	maxTicksWithoutLease = 3
 	transferTimeoutTicks = 10
 	maxDegradedTicks     = 15
+	// A follower counts as behind after between one and two times lagTicks. Load alone delays it by several ticks.
+	lagTicks = 20
 )
 
 // leadership is the state of one term in which a replica leads.
@@ -31,6 +33,8 @@ type leadership struct {
 	degradedTicks        int
 	// previousTickIndex is dispatchedIndex at the previous tick. A follower that has reached it is caught up.
 	previousTickIndex uint64
+	// lagIndexes has dispatchedIndex at the last two multiples of lagTicks, the older one first.
+	lagIndexes [2]uint64
 	// proposed holds the proposals of each command entry that is not committed yet, in log order.
 	proposed [][]*Proposal
 }
@@ -47,7 +51,10 @@ func (r *replica) updateLeadership() {
 	slog.Debug("elected", "node", r.runtime.config.NodeID, "group", r.group, "term", current.GetTerm())
 	electionCount.Inc()
 	leaderCount.Inc()
-	r.leadership = &leadership{term: current.GetTerm(), previousTickIndex: r.dispatchedIndex}
+	r.leadership = &leadership{
+		term: current.GetTerm(), previousTickIndex: r.dispatchedIndex,
+		lagIndexes: [2]uint64{r.dispatchedIndex, r.dispatchedIndex},
+	}
 	r.support.peer, r.electionTime, r.failedElections = nil, 0, 0
 	for _, remote := range r.remotes {
 		remote.supportEpoch, remote.commitIndex = 0, 0
@@ -105,6 +112,9 @@ func (r *replica) tickLeader() {
 	r.reconcileMembership()
 	r.log.evictThrough(current.previousTickIndex)
 	current.previousTickIndex = r.dispatchedIndex
+	if r.runtime.tickCount%lagTicks == 0 {
+		current.lagIndexes = [2]uint64{current.lagIndexes[1], r.dispatchedIndex}
+	}
 }
 
 // transferIfDiskIsSlow hands over if the local disk holds up entries that the followers have
@@ -126,13 +136,18 @@ func (r *replica) transferIfDiskIsSlow() {
 }
 
 // isCaughtUp reports whether remote is live and lags by at most one tick. The replica must lead.
-func (r *replica) isCaughtUp(remote *remoteReplica) (caughtUp bool) {
+func (r *replica) isCaughtUp(remote *remoteReplica) bool {
+	return r.hasReachedIndex(remote, r.leadership.previousTickIndex)
+}
+
+// hasReachedIndex reports whether remote is live and has stored the entry at index. The replica must lead.
+func (r *replica) hasReachedIndex(remote *remoteReplica, index uint64) (hasReached bool) {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == remote.ID {
-			caughtUp = progress.Match >= r.leadership.previousTickIndex
+			hasReached = progress.Match >= index
 		}
 	})
-	return caughtUp && remote.isLive()
+	return hasReached && remote.isLive()
 }
 
 func (r *replica) canLead(remote *remoteReplica) bool {

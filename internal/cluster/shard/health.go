@@ -18,7 +18,7 @@ import (
 
 const (
 	// catchUpTimeout is how long a health check waits for entries or chunks that are on their way to a node.
-	catchUpTimeout      = 500 * time.Millisecond
+	catchUpTimeout      = 1500 * time.Millisecond
 	catchUpPollInterval = 25 * time.Millisecond
 )
 
