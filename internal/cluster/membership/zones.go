@@ -42,11 +42,8 @@ func (t *Topology) GetTargetReplicaCount() int {
 }
 
 // FindCriticalZones returns a minority of the zones whose loss leaves a shard without a quorum. It returns
-// nil if there is none, or if the cluster has at most maxSmallClusterSize nodes.
+// nil if there is none.
 func (t *Topology) FindCriticalZones() []string {
-	if t.CountActiveNodes() <= maxSmallClusterSize {
-		return nil
-	}
 	tolerableCount := t.countTolerableZones()
 	for _, shard := range t.Shards {
 		voterCounts := map[string]int{}

@@ -120,10 +120,24 @@ func TestMinorityOfZonesHoldsNoQuorum(t *testing.T) {
 		planUntilStable(t, topology)
 		if slices.Equal(slices.Sorted(slices.Values(zoneSizes)), []int{1, 1, 6}) { // See journal/decisions/zone-minority.md.
 			require.Equal(t, []string{fmt.Sprint(slices.Index(zoneSizes, 6))}, topology.FindCriticalZones())
-		} else {
+		} else if len(topology.Members) > 7 {
 			require.Empty(t, topology.FindCriticalZones())
 		}
 	})
+}
+
+func TestZoneWithMostNodesOfASmallClusterIsCritical(t *testing.T) {
+	for zones, expected := range map[string][]string{
+		"abc": nil, "aabbc": nil, "aaabc": {"a"}, "aaabbcc": nil, "aaaabbc": {"a"}, "aaaabbb": nil,
+	} {
+		topology := newTopology(1, 1, 16)
+		topology.Members[0].Zone = zones[:1]
+		for index, zone := range zones[1:] {
+			topology.AddMember(membership.Member{ID: membership.NodeID(index + 2), Zone: string(zone)})
+		}
+		planUntilStable(t, topology)
+		require.Equal(t, expected, topology.FindCriticalZones(), zones)
+	}
 }
 
 func countZoneMembers(topology *membership.Topology, zone string) int {
