@@ -1,16 +1,28 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 )
 
-// hostsPerLine keeps the list of 400 hosts within one screen.
 const hostsPerLine = 10
 
-// printHostVersions writes the names of the connected hosts, grouped by their build.
+var digitsPattern = regexp.MustCompile(`\d+`)
+
+// compareHostNames orders the numbers in names by value, so that host-2 precedes host-10.
+func compareHostNames(a, b string) int {
+	padNumbers := func(name string) string {
+		return digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
+	}
+	return cmp.Compare(padNumbers(a), padNumbers(b))
+}
+
+// printHostVersions writes the names of the connected hosts, grouped by their build. The build that most hosts have
+// gets one line, so that the hosts which an upgrade has left out are visible.
 func (s *Status) printHostVersions(output io.Writer) {
 	var builds []string
 	namesByBuild := map[string][]string{}
@@ -22,8 +34,14 @@ func (s *Status) printHostVersions(output io.Writer) {
 		fmt.Fprintln(output, "\nVERSION\tHOSTS")
 	}
 	for _, build := range slices.Compact(builds) {
-		for names := range slices.Chunk(namesByBuild[build], hostsPerLine) {
-			fmt.Fprintf(output, "%s\t%s\n", build, strings.Join(names, " "))
+		names := namesByBuild[build]
+		if len(names) > max(hostsPerLine, len(s.Hosts)/2) {
+			fmt.Fprintf(output, "%s\t%d hosts, which --json lists\n", build, len(names))
+			continue
+		}
+		slices.SortFunc(names, compareHostNames)
+		for line := range slices.Chunk(names, hostsPerLine) {
+			fmt.Fprintf(output, "%s\t%s\n", build, strings.Join(line, " "))
 		}
 	}
 }

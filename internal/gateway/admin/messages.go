@@ -31,6 +31,8 @@ type nodeStatus struct {
 	UnpublishedFiles []UnpublishedFile
 	// State is the sum over the led shards.
 	State StateStatus
+	// MovingDirectories is the result of reconcile.Service.ListMovingDirectories.
+	MovingDirectories []string
 }
 
 // UnpublishedFile has writes of an NFS host, which has neither closed nor unlocked it since.

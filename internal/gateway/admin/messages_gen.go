@@ -599,8 +599,8 @@ func (z inspectRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Sync.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sync")
@@ -635,6 +635,10 @@ func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "State")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MovingDirectories)))
+	for za0002 := range z.MovingDirectories {
+		o = msgp.AppendString(o, z.MovingDirectories[za0002])
 	}
 	return
 }
@@ -791,6 +795,27 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MovingDirectories")
+			return
+		}
+		if cap(z.MovingDirectories) >= int(zb0004) {
+			z.MovingDirectories = (z.MovingDirectories)[:zb0004]
+		} else {
+			z.MovingDirectories = make([]string, zb0004)
+		}
+		for za0002 := range z.MovingDirectories {
+			z.MovingDirectories[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MovingDirectories", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -809,7 +834,10 @@ func (z *nodeStatus) Msgsize() (s int) {
 	for za0001 := range z.UnpublishedFiles {
 		s += 1 + msgp.StringPrefixSize + len(z.UnpublishedFiles[za0001].Path) + msgp.StringPrefixSize + len(z.UnpublishedFiles[za0001].Host) + msgp.Float64Size
 	}
-	s += z.State.Msgsize()
+	s += z.State.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.MovingDirectories {
+		s += msgp.StringPrefixSize + len(z.MovingDirectories[za0002])
+	}
 	return
 }
 

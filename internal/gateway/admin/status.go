@@ -44,6 +44,8 @@ type Status struct {
 	// directories whose keys are still being queued.
 	MoveBacklog uint64 `json:"move_backlog"`
 	Moves       []Move `json:"moves"`
+	// MovingDirectories has the new prefixes of the renamed directories, from a sample of the queued keys.
+	MovingDirectories []string `json:"moving_directories"`
 	// StuckKeys has the first by name of the StuckCount keys whose import or export keeps failing.
 	StuckCount uint64     `json:"stuck_count"`
 	StuckKeys  []StuckKey `json:"stuck_keys"`
@@ -136,12 +138,22 @@ func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty
 	}
 	report.UnpublishedFiles = s.listUnpublishedFiles(ctx)
 	report.Sync = *s.Syncer.GetStatus(ctx)
+	report.MovingDirectories = s.listMovingDirectories(ctx)
 	return report, nil
+}
+
+// listMovingDirectories is bounded in time, because it asks other shards, which can lack a quorum.
+func (s *Server) listMovingDirectories(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, pathTimeout)
+	defer cancel()
+	return s.Syncer.ListMovingDirectories(ctx)
 }
 
 // GetStatus asks every gateway directly, so it works without a quorum.
 func (c *Client) GetStatus(ctx context.Context) *Status {
-	result := &Status{Moves: []Move{}, StuckKeys: []StuckKey{}, UnpublishedFiles: []UnpublishedFile{}}
+	result := &Status{
+		Moves: []Move{}, MovingDirectories: []string{}, StuckKeys: []StuckKey{}, UnpublishedFiles: []UnpublishedFile{},
+	}
 	var overview sync.WaitGroup
 	overview.Go(func() { result.Overview = shard.FetchOverview(ctx, c.Router) })
 	replies := membership.CallNodes(ctx, c.Router, c.Router.Topology().ListNodes(), nodeTimeout, nodeStatusMethod,
@@ -202,6 +214,9 @@ func (s *Status) addReport(report *nodeStatus) {
 	for _, walk := range total.Walks {
 		s.Moves = append(s.Moves, Move{walk.Prefix, walk.Cursor})
 	}
+	s.MovingDirectories = append(s.MovingDirectories, report.MovingDirectories...)
+	slices.Sort(s.MovingDirectories)
+	s.MovingDirectories = slices.Compact(s.MovingDirectories)
 	for _, stuck := range total.StuckKeys {
 		s.StuckKeys = append(s.StuckKeys, StuckKey{stuck.Key, stuck.Cause, stuck.Duration.Seconds()})
 	}

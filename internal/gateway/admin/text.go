@@ -67,7 +67,11 @@ func (s *Status) Print(output io.Writer) {
 	fmt.Fprintf(output, "Import:\t%s, backlog %s\n", importLag, s.FormatFigure("%d", s.ImportBacklog))
 	fmt.Fprintf(output, "Export:\tlag %s, backlog %s\n", s.FormatFigure("%.1f s", s.ExportLagSeconds),
 		s.FormatFigure("%d", s.ExportBacklog))
-	fmt.Fprintf(output, "Moves:\tbacklog %s\n", s.FormatFigure("%d", s.MoveBacklog))
+	fmt.Fprintf(output, "Moves:\tbacklog %s", s.FormatFigure("%d", s.MoveBacklog))
+	for _, prefix := range s.MovingDirectories {
+		fmt.Fprintf(output, ", to %s", QuoteText(prefix))
+	}
+	fmt.Fprintln(output)
 	fmt.Fprintf(output, "Retained copies:\t%s\n", s.FormatFigure("%s", formatRetention(&s.RetainedCopies)))
 	fmt.Fprintf(output, "State:\t%s\nNot evictable:\t%s\n", s.FormatState(), s.State.formatPinned())
 	fmt.Fprintf(output, "Chunks:\t%s on all gateways\n", humanize.IBytes(s.ChunkBytes))
