@@ -61,6 +61,11 @@ func newSite(t *testing.T, initArguments ...string) (*site, *daemon) {
 
 func newEmptySite(t *testing.T) *site {
 	t.Parallel()
+	return startStore(t)
+}
+
+// startStore returns a site that has no machine yet.
+func startStore(t *testing.T) *site {
 	s := &site{t: t, store: devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1})}
 	s.store.Gateways[0].Stop()
 	s.eraseOwnershipRecord()
