@@ -51,4 +51,7 @@ func init() {
 func addGatewayCoresFlag(command *cobra.Command, coreCount *int) {
 	command.Flags().IntVar(coreCount, "gateway-cores", 0,
 		"number of cores that all gateways share during the load (default: no limit)")
+	for _, pinningFlag := range []string{"pin-hosts", "pinned-cores", "isolate-hosts"} {
+		command.MarkFlagsMutuallyExclusive("gateway-cores", pinningFlag)
+	}
 }

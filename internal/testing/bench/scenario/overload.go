@@ -21,7 +21,7 @@ type OverloadReport struct {
 }
 
 // RunOverload runs the claims workload while all gateways share coreCount cores, or all cores if that is 0.
-// If the run owns its process, all other processes use the remaining cores.
+// If the run owns its process, all other processes use the remaining cores, so no host is pinned.
 func RunOverload(ctx context.Context, config claims.Config, coreCount int) (*OverloadReport, error) {
 	allCores, err := bench.ListCores()
 	if err != nil {
@@ -33,6 +33,8 @@ func RunOverload(ctx context.Context, config claims.Config, coreCount int) (*Ove
 	gateways := config.Cluster.Gateways
 	if coreCount == 0 {
 		gateways = nil
+	} else {
+		config.PinsHosts, config.IsolatesHosts = false, false
 	}
 	report, otherWork := &OverloadReport{}, config.DuringLoad
 	config.DuringLoad = func(ctx context.Context) error {
