@@ -78,16 +78,15 @@ func TestScanHealsLostEventsWithoutACheckOfEachFile(t *testing.T) {
 	f.WaitUntil(func() error {
 		return e2e.CheckMetric(f.Cluster.Info.Gateways[0].DebugAddress, "duplexfs_unstored_name_checks", 0)
 	})
-	f.RestartFirstGateway() // It makes the checks due.
-	f.WaitUntil(func() error {
-		if count := f.ReadCounter("duplexfs_name_checks_total"); count < directoryCount {
-			return fmt.Errorf("%d checks have started, expected at least %d", count, directoryCount)
-		}
-		return nil
-	})
-	f.WaitForOutput(f.StartProcess(0), scan, fmt.Sprint(directoryCount))
-	// After a restart the host reports the listings again, and the names that the gateway has answered itself.
-	require.Less(t, f.ReadCounter("duplexfs_name_checks_total"), directoryCount*filesPerDirectory/2)
+	f.Cluster.Hosts[0].Stop() // It would report its listings to the new process again.
+	f.RestartFirstGateway()   // It makes the checks due.
+	f.RunTool("fsck", f.Directory)
+	// Checks start in the order of their uses. A directory can also count as the last name of a path.
+	checkCount := f.ReadCounter("duplexfs_name_checks_total")
+	require.GreaterOrEqual(t, checkCount, directoryCount)
+	require.LessOrEqual(t, checkCount, 2*(directoryCount+2))
+	require.NoError(t, f.Cluster.Hosts[0].Restart(t.Context()))
+	require.Equal(t, fmt.Sprint(directoryCount), f.StartProcess(0).RunScript(scan))
 }
 
 func TestScanOfUnverifiedFilesShowsTheirOwnPermissions(t *testing.T) {

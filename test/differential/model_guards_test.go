@@ -8,7 +8,11 @@ import (
 // This file has the rules by which a lock on one file advances and saves the handles of another.
 
 // change is one write or resize.
-type change struct{ thread, time int }
+type change struct {
+	thread, time int
+	// hadLock means that thread held a lock on any file.
+	hadLock bool
+}
 
 // guards describes the exclusive locks on other files under which a revision was made.
 type guards struct {
@@ -38,7 +42,8 @@ func (m *model) recordGuards(h *handle) {
 }
 
 func (m *model) recordChange(h *handle) {
-	h.changes, h.truncator = append(h.changes, change{m.thread, m.time}), nil
+	hadLock := slices.ContainsFunc(m.grants, func(held *grant) bool { return held.thread == m.thread })
+	h.changes, h.truncator = append(h.changes, change{m.thread, m.time, hadLock}), nil
 	m.rejectIf(h.wasTruncatedAway && h.openTime < m.time) // Which of its earlier writes does the conflict copy have?
 	m.recordGuards(h)
 }

@@ -19,15 +19,11 @@ type grant struct {
 	// firstTime is that of the oldest grant that this one replaced. isPartial means that it was for less than the file.
 	firstTime int
 	isPartial bool
-	// firstThreadTime is firstTime for the grants of thread alone.
-	firstThreadTime int
 	// renumberCount is that of the handle of the request.
 	renumberCount int
 	// used lists the writable handles that thread has used since time, and guarded adds those of the grants that this one
 	// replaced.
 	used, guarded []*handle
-	// reopened lists the handles of file whose descriptors thread has reopened since time.
-	reopened []*handle
 }
 
 // mayHoldLock reports whether a process that has h also has any lock.
@@ -81,7 +77,7 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 		requested.cells = makeCells(o.Offset, o.Length)
 	}
 	requested.firstTime, requested.isPartial = m.time, requested.cells != allCells
-	requested.renumberCount, requested.firstThreadTime = h.renumberCount, m.time
+	requested.renumberCount = h.renumberCount
 	m.requireOneNumber(h, requested.owner)
 	isHolder := slices.ContainsFunc(m.grants, func(held *grant) bool {
 		return held.file == h.file && held.owner == requested.owner
@@ -101,7 +97,6 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 			requested.firstTime = min(requested.firstTime, held.firstTime)
 			if held.thread == m.thread {
 				requested.guarded = append(requested.guarded, held.guarded...)
-				requested.firstThreadTime = min(requested.firstThreadTime, held.firstThreadTime)
 			}
 		case max(held.mode, o.Mode) == exclusive:
 			m.isInvalid = m.isInvalid || isHolder && o.Call == "flock" // flock(2) may drop the old lock when a conversion fails.
@@ -168,9 +163,6 @@ func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lock
 		return !held.isWeakenedBy(h, owner, changed, mode)
 	})
 	for _, held := range weakened {
-		m.rejectIf(slices.ContainsFunc(held.reopened, func(other *handle) bool { // Is a reopen a use?
-			return other.isDirty() && other != h && !slices.Contains(held.guarded, other)
-		}))
 		for _, other := range held.guarded {
 			if other.file != h.file && !m.isSavedByUnlock(other, held) {
 				continue

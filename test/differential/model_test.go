@@ -132,10 +132,9 @@ func (m *model) applyCall(o operation) prediction {
 		return predictSame(m.openPath(o))
 	case "reopen":
 		m.rejectIf(h.file.remover != nil) // A removed file has no newest revision.
-		for _, held := range m.grants {
-			if held.thread == m.thread && held.file == h.file {
-				held.reopened = append(held.reopened, h)
-			}
+		// The kernel's permission check is the request of an fstat.
+		if m.findNewGrant(h) != nil {
+			m.useHandle(h)
 		}
 		m.caller.descriptors[o.NewID] = m.openHandle(h.file, unix.O_RDONLY)
 	case "dup":
@@ -278,11 +277,16 @@ func (m *model) syncHandle(h *handle) {
 			continue
 		}
 		m.rejectIf(other.isAppending && h.file.isReplacing) // Is an append after a truncation an edit in place?
+		if isEdit && m.isUnlockedEdit(other) {
+			m.rejectIf(h.expectsEmpty || h.file.remover != nil)
+			m.hasFailed = true
+			continue
+		}
 		isGuard := func(held *grant) bool { return slices.Contains(held.used, other) }
 		// Does a lock cover earlier writes, or those of another process that has inherited the handle?
 		m.rejectIf(isEdit && slices.ContainsFunc(m.grants, func(held *grant) bool {
 			return isGuard(held) && !slices.ContainsFunc(other.changes, func(made change) bool {
-				return made.thread == held.thread && made.time > held.firstThreadTime
+				return made.thread == held.thread && made.time > held.firstTime
 			})
 		}))
 		if isEdit && !slices.ContainsFunc(m.grants, isGuard) {
@@ -291,6 +295,15 @@ func (m *model) syncHandle(h *handle) {
 			m.hasFailed = true
 		}
 	}
+}
+
+// isUnlockedEdit reports whether no lock can cover the changes of h: their threads held none, and the file has neither
+// a POSIX lock nor one of h.
+func (m *model) isUnlockedEdit(h *handle) bool {
+	return !slices.ContainsFunc(h.changes, func(made change) bool { return made.hadLock }) &&
+		!slices.ContainsFunc(m.grants, func(held *grant) bool {
+			return held.file == h.file && (held.owner.process != nil || held.owner.handle == h)
+		})
 }
 
 // saveVisibleWriters saves the unsaved bytes of other handles that h can read.

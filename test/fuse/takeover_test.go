@@ -265,7 +265,10 @@ func TestTakeoverThatIsKilledLosesNoSavedByte(t *testing.T) {
 				require.NoError(t, file.Close())
 				content += ", unsaved"
 			} else {
-				require.Error(t, file.Sync()) // A call that the end of the connection meets gets ECONNABORTED.
+				// The kernel fails a request that is queued at the end of the connection with ECONNABORTED.
+				var errno syscall.Errno
+				require.ErrorAs(t, file.Sync(), &errno)
+				require.Contains(t, []syscall.Errno{syscall.ECONNABORTED, syscall.ENOTCONN}, errno)
 				require.ErrorIs(t, file.Sync(), syscall.ENOTCONN)
 				mount.Env = nil
 				require.NoError(t, mount.Restart(t.Context()))

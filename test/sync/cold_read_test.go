@@ -36,8 +36,9 @@ func TestColdReadTakesThreeRequestsInTwoSteps(t *testing.T) {
 	const coldIndex = 5003
 	claim := filepath.Dir(layer.GetKey(coldIndex))
 	var mutex sync.Mutex
-	// A slow request can be sent again, so equal ones count once.
-	kindByRequest := map[string]string{}
+	kindByRequest, requestCount := map[string]string{}, 0
+	readFinished := make(chan struct{})
+	defer close(readFinished)
 	downloadStarted := make(chan struct{})
 	recordDownload := sync.OnceFunc(func() { close(downloadStarted) })
 	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
@@ -45,10 +46,12 @@ func TestColdReadTakesThreeRequestsInTwoSteps(t *testing.T) {
 		if query.Has("prefix") {
 			kind = "LIST"
 		}
-		isRepairScan := query.Has("delimiter") && query.Get("prefix") == claim+"/"
-		if strings.Contains(request.URL.Path+query.Get("prefix"), claim) && !isRepairScan {
+		if query.Has("delimiter") && query.Get("prefix") == claim+"/" {
+			<-readFinished // The repair scan can list the new directory, but the read must not wait for that.
+		} else if strings.Contains(request.URL.Path+query.Get("prefix"), claim) {
 			mutex.Lock()
 			kindByRequest[request.Method+request.RequestURI] = kind
+			requestCount++
 			mutex.Unlock()
 			switch kind {
 			case http.MethodGet:
@@ -63,9 +66,13 @@ func TestColdReadTakesThreeRequestsInTwoSteps(t *testing.T) {
 		}
 		proxy.Store.ServeHTTP(writer, request)
 	})
+	const hedgeCounter = "duplexfs_bucket_hedged_requests_total"
+	earlierHedgeCount := f.ReadCounter(hedgeCounter)
 	readDocument(coldIndex)
 
 	mutex.Lock()
 	defer mutex.Unlock()
 	require.ElementsMatch(t, []string{"LIST", "HEAD", "GET"}, slices.Collect(maps.Values(kindByRequest)))
+	hedgeCount := f.ReadCounter(hedgeCounter) - earlierHedgeCount
+	require.LessOrEqual(t, requestCount, len(kindByRequest)+hedgeCount, "only a slow request may be sent again")
 }

@@ -76,6 +76,7 @@ func (h *hedge) sendRequest() {
 	if !h.endpoint.hedgeLimit.Allow() {
 		return
 	}
+	hedgedRequests.Inc()
 	repeated := *h.request
 	if repeated.destination != nil {
 		repeated.destination = make([]byte, len(repeated.destination))

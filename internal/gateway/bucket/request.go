@@ -20,6 +20,9 @@ var (
 		Name: "duplexfs_bucket_request_errors_total",
 		Help: "S3 and SQS requests that failed for a reason other than an absent key or a failed condition.",
 	}, []string{"operation"})
+	hedgedRequests = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "duplexfs_bucket_hedged_requests_total", Help: "Reads that were sent again beside a slow first attempt.",
+	})
 	sentBytes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "duplexfs_bucket_sent_bytes_total", Help: "Body bytes of S3 and SQS requests.",
 	})

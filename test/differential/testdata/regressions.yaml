@@ -267,3 +267,12 @@ later truncation of a descendant decides the size:
 fsync does not advance its handle with an append that it cannot read:
   t0 open 2 a CREAT|RDWR; t0 write 2 SSSSSSSS 0; t0 fsync 2; t0 read 2; t1 open 3 a APPEND|RDWR; t1 truncate a 5; t1 write 3 b 0;
   t0 fsync 2; t0 read 2
+reopen under a lock makes the unlock save earlier writes:
+  t0 open 2 a CREAT|RDWR; t0 write 2 xxxx 0; t0 close 2; t0 open 3 a RDWR; t0 write 3 y 0; t0 open 4 a RDONLY;
+  t0 flock 4 exclusive; t0 reopen 3 5; t0 flock 4 unlock; t1 open 6 a RDONLY; t1 read 6
+reopen under a lock on another file advances the handle:
+  t0 open 2 a CREAT|RDWR; t0 write 2 xxxx 0; t0 close 2; t0 open 3 a RDWR; t0 open 7 b CREAT|RDWR; t0 flock 7 exclusive;
+  t1 open 4 a RDWR; t1 write 4 y 0; t1 close 4; t0 reopen 3 5; t0 flock 7 unlock; t0 read 3
+fsync fails for an edit that only the flock of another thread has preceded:
+  t0 open 2 a CREAT|RDWR; t0 write 2 xxxx 0; t0 close 2; t0 thread 2; t0 open 3 a RDWR; t0 open 4 a RDWR;
+  t0 open 5 a RDONLY; t2 flock 4 exclusive; t0 write 3 y 0; t0 flock 4 exclusive; t0 read 3; t0 fsync 5
