@@ -9,4 +9,4 @@
 - **Limits:** over 256 extents; a read after the record or a chunk has expired; a file with one save, for which each removal would have to store content;
   writable handles; strict mounts; and a removal by the reader's own host or by the API. Such a handle keeps its snapshot.
 - **Cost:** up to 256 KiB of content in each such record, and one or two requests for each reader of a removed file.
-- **Tests:** `removed_tail_test.go`. None lets a chunk expire.
+- **Tests:** `test/contract/removed_files_test.go`. None lets a chunk expire.

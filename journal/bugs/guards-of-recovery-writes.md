@@ -20,6 +20,6 @@
 - **Cost:** a recovery that exports a file suspends the shards for up to 10 s more by default. Each write costs one commit, and each exported file one more HEAD.
   An object write that replaces an export before that check leaves a conflict copy, however late it began. An upload below a permission copy of `recover` becomes a conflict copy instead of taking the name.
 - **Not covered:** a PUT that takes longer than that wait, an upload below a delete whose gateway fails before it has recorded the marker, and a key that the store throttles for good.
-- **Tests:** `internal/gateway/admin/recover_guards_test.go`.
+- **Tests:** `internal/gateway/recovery/guards_test.go`.
 - **Open:** `TestKnownBugThrottledKeyBlocksARecovery` and `TestKnownBugExtendedAttributeIsAbsentUntilARecoveryEnds`. Counting `SlowDown` as a refusal was not built: Amazon S3 throttles by prefix,
   so the write probe could pass during the recovery's own burst, and saves that a longer wait would have exported would become conflict copies.

@@ -9,7 +9,7 @@
   Under a lock on another file, a cached READ raises the size before its reply, and an `RWF_APPEND` write is moved to the new end.
 - **Not done:** a mount that may not inspect the caller neither lowers the size before the next GETATTR or short READ, nor recognizes `RWF_APPEND`.
   A use without a request cannot advance a handle (locks/29), and an advance
-  at the grant would hide unlocked threads' stale reads from the conflict rule: see `test/known_kernel_cache_test.go`.
+  at the grant would hide unlocked threads' stale reads from the conflict rule: see `test/known/kernel_cache_test.go`.
   It would also advance a handle that the holder never uses, so a program that reads half a file, locks another, unlocks and reads on gets a mix, as [an experiment](../decisions/requests-that-are-equal.md) showed.
   Raising only the kernel's size at the grant would make `sendfile` ask, but would also expose zeros beyond the end to the mappings of threads without a lock.
 - **Cost:** two notifications for each advance, and for a shorter revision a listing of the caller's descriptors and one GETATTR. The time was not measured.

@@ -18,4 +18,4 @@ An inode is still reused while it is locked. For that case, the lock of a handle
 **Cost.** A program that locks an old descriptor after such a removal gets `EIO`, and must open the file again.
 
 **Tests.** `TestLockOfOldDescriptorFailsAfterExclusiveCreatorDies`, `TestLockOfOldDescriptorFailsAfterObjectDelete`, `TestOldDescriptorDoesNotReachPrivateFileAtItsName`,
-and those of `test/reused_inode_test.go`.
+and those of `test/contract/reused_names_test.go`.

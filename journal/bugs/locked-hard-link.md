@@ -20,4 +20,4 @@ The forwarding record and a hidden entry now supply it. Once that record has exp
 
 **Cost.** One more read of the entry for each lock request. The time was not measured. After a separation, a descriptor whose own name was renamed or removed also gets `EIO`.
 
-**Tests.** `TestPutOnHardLinkLeavesTheLockWithItsName`, `TestPutOnLockedHardLinkDuringExportOfTheOtherName`, and those of `test/separated_link_test.go`.
+**Tests.** `TestPutOnHardLinkLeavesTheLockWithItsName`, `TestPutOnLockedHardLinkDuringExportOfTheOtherName`, and those of `test/locks/hard_links_test.go`.

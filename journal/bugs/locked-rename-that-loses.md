@@ -12,8 +12,8 @@
 - **Fix, for a lock after the rename** (ledger/03, found by the independent check of a ledger's requests)**:** a program kept the descriptor of an unlocked file, and its later locks were those of the conflict copy.
   The renaming host marks its open handles of the file, and their locks fail with `EIO` until the file has the target name.
 - **Regressions,** found by the independent test of the lock changes: the mark also failed handles of another hard link (lock-changes/01), so a handle whose opened name still has the file is exempt.
-  The winner's import still named its old inode, so a stale reader's unlink dropped the PUT (lock-changes/03). The import now moves with the content. Tests: `test/lost_rename_test.go`.
+  The winner's import still named its old inode, so a stale reader's unlink dropped the PUT (lock-changes/03). The import now moves with the content. Tests: `test/locks/locked_rename_test.go`.
 - **Not done:** to give every open loser the name, as a locked one gets it. The kernel reports a `close` late, so an ordinary save by rename would now and then take the name from the winner's handles.
   Other hosts' handles of the temporary file are not marked: `TestKnownBugOtherHostLocksTheCopyOfARenameThatLost`.
 - **Cost:** other hosts' open handles of the winner lose its name, as after any rename over it, so their saves become conflict copies.
-- **Tests:** `test/locked_rename_test.go`.
+- **Tests:** `test/locks/locked_rename_test.go`.

@@ -20,7 +20,7 @@ It covers calls through the descriptor, and calls by name from the truncating pr
 **Price.** Until the save, `stat` by name shows the old owner, like the old size.
 Below cluster version 4 the change applies at once.
 
-`test/pending_permissions_test.go` has the tests. Ten of its first twelve cases fail on 78e0edf.
+`test/permissions/pending_permissions_test.go` has the tests. Ten of its first twelve cases fail on 78e0edf.
 
 ## Overwrites in place
 

@@ -1,6 +1,6 @@
 # A directory move opened private files that no host had examined
 
-Found by the independent tests of object clients (objects/01, 04, 05) and of the operator's tools (admin/01). The tests are in `test/moved_permissions_test.go`.
+Found by the independent tests of object clients (objects/01, 04, 05) and of the operator's tools (admin/01). The tests are in `test/permissions/moved_permissions_test.go`.
 
 An object write without permissions keeps those of an older version of its key. A move copied an unread object as it was, so the copy had another history.
 

@@ -14,4 +14,4 @@
 - **Rejected:** plain inheritance. A client that replaces by DELETE and PUT would turn a `0600` file into `0644`, where it had stayed private. That still happens if the delete is imported first and no lock is held.
   A marker does not count if the base is no longer listed, since it can be older than the base.
 - **Cost:** the listing continues from the marker to the base. The open handles of a locked file do not reach its successor if that has narrower permissions, as for an object that states them.
-- **Tests:** `test/put_after_delete_test.go`.
+- **Tests:** `test/permissions/kept_permissions_test.go`.

@@ -16,4 +16,4 @@ The row expires with those of vacant names, after a day or two. It costs one loo
 
 **Rejected for the last row:** a retained copy instead. If the PUT did overlap the edit, the contract requires a copy beside the file.
 
-`test/repeated_copies_test.go` has both tests, and both failed before.
+`test/contract/backup_saves_test.go` has both tests, and both failed before.

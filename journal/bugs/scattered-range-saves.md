@@ -14,4 +14,4 @@ A save now retries for three quarters of the mount's timeout, and only then beco
 - The mount limits a draft's extents by the number of names at each write. Links that are added later can make its `fsync` fail with `EFBIG` until they are removed.
   A check in `link` would not help, because no gateway knows the draft.
 
-**Tests.** `TestRebaseBuildsTheExtentListOnce`, `TestConcurrentRangeSavesMerge`, and the expected failure in `test/scattered_saves_test.go`.
+**Tests.** `TestRebaseBuildsTheExtentListOnce`, `TestConcurrentRangeSavesMerge`, and the expected failure in `test/contract/scattered_saves_test.go`.

@@ -36,5 +36,5 @@ The correction, its command and both hints are deleted.
   - gateway-fixes/02: a backlog of over 4,096 PUTs without permissions gave mode `0000`. An import now reads its whole backlog (`TestBacklogOfPlainVersionsRestrictsNoPermissions`).
 - **Cost:** one version listing for each write without permissions that an event or a lookup imports, so two requests instead of one. Amazon S3 bills a listing as a PUT. With `--trust-events` the first `stat` makes it.
   `TestBucketRequestCounts` now expects that listing. The time was not measured.
-- **Tests:** in `test/moved_permissions_test.go`: `TestSkippedVersionWithoutAnEventKeepsItsPermissions`, `TestDirectoryRenameBeforeALateEventKeepsPermissions`,
+- **Tests:** in `test/permissions/moved_permissions_test.go`: `TestSkippedVersionWithoutAnEventKeepsItsPermissions`, `TestDirectoryRenameBeforeALateEventKeepsPermissions`,
   `TestSkippedVersionRevertsNoUnexportedPermissionChange`, `TestTrustedEventKeepsThePermissionsOfASkippedVersion`, and those of the earlier repairs.

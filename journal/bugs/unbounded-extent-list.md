@@ -5,4 +5,4 @@
 - **Cause:** the extent list had no bound, each extent repeated its object reference, and each was read by a request of its own.
 - **Fix:** a reference is encoded once, and stuck messages of cluster version 2 are encoded again. Above 65,536 extents times names a save waits for the export, and above 262,144 it fails with `EFBIG`. An export reads covering ranges.
 - **Cost:** those waits and that limit, and a new encoding.
-- **Tests:** those of `test/scattered_edits_test.go` and `internal/api/model/extents_encoding_test.go`.
+- **Tests:** those of `test/sync/scattered_edits_test.go` and `internal/api/model/extents_encoding_test.go`.

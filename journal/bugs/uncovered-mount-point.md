@@ -13,5 +13,5 @@ detaching of a dead predecessor and its own `mount` call.
 
 A guard is a FUSE mount whose device is closed, so it needs no process. A restart detaches all dead mounts but the lowest, so they do not pile up.
 
-The unit files were checked with `systemd-analyze verify`, and their commands by `test/mount_point_test.go`. No boot was run.
+The unit files were checked with `systemd-analyze verify`, and their commands by `test/fuse/mount_point_test.go`. No boot was run.
 A mount by another user than root still detaches its predecessor first, because `fusermount3` refuses a dead mount point. That gap is one process start.

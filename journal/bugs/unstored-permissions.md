@@ -32,7 +32,7 @@ Records under `.duplexfs/` would rewrite no object, but each would have to follo
 Cost: one more version and event for such an object, a scan of the metadata every 6 h, and a HEAD per check for each private file that was never exported by a gateway but has its permissions.
 Opening a private directory copies the imported objects that have inherited from it. An upload that spans such a copy [gets its name back](upload-below-permission-copy.md).
 
-Tests: `test/unstored_permissions_test.go`.
+Tests: `test/permissions/kept_permissions_test.go`.
 
 ## Archived objects
 

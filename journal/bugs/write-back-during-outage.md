@@ -6,4 +6,4 @@
 - **Fix:** the mount buffers the pages after the timeout, since the save checks the lease. Behind a save whose outcome is unknown, they wait until that is settled, and so do the handle's reads.
 - **Not done:** the handle still fails after 1,024 such write-backs, or if the pages build on another handle's bytes that cannot be saved.
 - **Cost:** one more copy of each write-back, and memory beyond the buffer limit during an outage.
-- **Tests:** `write_back_outages_test.go`.
+- **Tests:** `test/fuse/timeouts_test.go`.

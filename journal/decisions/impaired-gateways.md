@@ -15,4 +15,4 @@
 - **Failed attempts:** a successful dial first counted as a working link, but a handshake can pass where frames do not. A transfer to the expected leader never happens if that is the other end of the link, so a third voter relays it.
 - **Not covered:** reads through a gateway still give `EACCES` in the 5 to 7 s until it notices that the bucket refuses it.
 - **Cost:** leader changes, also when a fault of the store impairs all gateways in turn. Two atomic additions for each disk read. Fields in the node report and the status.
-- **Tests:** `test/impaired_gateway_test.go`, and the faults `gateway-long-cut-link` and `gateway-long-full-disk` of `duplexfs verify`.
+- **Tests:** `test/operations/impaired_gateway_test.go`, and the faults `gateway-long-cut-link` and `gateway-long-full-disk` of `duplexfs verify`.

@@ -31,4 +31,4 @@ An `fsync` through a second descriptor returned 0 and stored nothing (C1).
 One request for each other handle with new unsaved writes, in parallel. It describes the whole base, so it grows with the file's extents. Not measured.
 16 of the 333 tests on the shared cluster expected a losing edit to succeed.
 
-Tests: `test/lost_edits_test.go`, `test/fsync_test.go`, and the model of `test/differential`.
+Tests: `test/contract/losing_edits_test.go`, `test/contract/fsync_test.go`, and the model of `test/differential`.

@@ -20,7 +20,7 @@
 - **Cost:** on those stores a HEAD and a PUT for each changed, moved or removed directory. On SeaweedFS one more PUT for each write of a marker, and one more HEAD for each read. The current version of a record is never removed.
 - **Open:** SeaweedFS drops the attributes in an object client's marker, and neither HEAD nor GET returns them, with any of three content types (`TestKnownBugMarkerLosesItsPermissionsOnSeaweedFS`). A marker of an earlier release gets its record at the directory's next change.
   An implicit directory whose later marker has been replaced is still listed as failed.
-- **Tests:** `test/marker_records_test.go`. The same steps were run on MinIO and SeaweedFS themselves.
+- **Tests:** `test/stores/marker_records_test.go`. The same steps were run on MinIO and SeaweedFS themselves.
 
 ## A marker of unknown mode fails closed
 

@@ -45,4 +45,4 @@ starts at the revision's append base. And ancestry missed a daemon whose parent 
 - A truncation by the same process marks the handles whose unsaved bytes it removes, and they follow its save. They keep those bytes aside, because two threads that
   rewrite one file make the same calls until the first writes again.
 
-Tests: `test/guarded_saves_test.go`, `guarded_advances_test.go`, `own_truncation_test.go`, `implied_saves_test.go`, and `test/differential`.
+Tests: `test/locks/guarded_saves_test.go`, `test/locks/guarded_advances_test.go`, `test/contract/truncation_test.go`, `test/contract/implied_saves_test.go`, and `test/differential`.

@@ -1,6 +1,6 @@
 # Private files and directories that became public
 
-From the independent tests of the guards and of the operator's tools. The tests are in `test/private_directories_test.go`.
+From the independent tests of the guards and of the operator's tools. The tests are in `test/permissions/private_directories_test.go`.
 
 | Case | Symptom | Cause | Fix | Cost |
 |---|---|---|---|---|

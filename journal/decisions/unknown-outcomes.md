@@ -2,7 +2,7 @@
 
 ## The problem
 
-Two faults pull in opposite directions. Both were reproduced with three gateways (`test/lock_handover_test.go`).
+Two faults pull in opposite directions. Both were reproduced with three gateways (`test/locks/handover_test.go`).
 
 - With one link cut, a rename between two shards waited in an outbox. Its program got `EIO` and unlocked. When the link came back, the
   rename replaced the save of the next lock holder.

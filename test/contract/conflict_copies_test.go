@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
@@ -54,4 +57,42 @@ func TestConflictCopyIsNoMoreOpenThanItsFile(t *testing.T) {
 			require.Equal(t, "400", f.Hosts[1].RunScript("stat -c %a doc.conflict*"))
 		})
 	}
+}
+
+func TestConflictCopyFromALostDirectoryReplacesNoFileOfTheRoot(t *testing.T) {
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 2, Stores: 1, GatewayArgs: e2e.LongLease})
+	f.Hosts[0].RunScript("mkdir job next; echo -n root > ../index.db; echo -n old > job/index.db")
+	file := f.Hosts[0].StartWrite("job/index.db", os.O_WRONLY, "new")
+	f.Hosts[1].RunScript("rm -r job; ln -s next job")
+	require.NoError(t, file.Close())
+
+	copyPath := gjson.Get(f.RunTool("conflicts", "list", "--json"), "@dig:path|0").String()
+	output, err := exec.Command(f.Cluster.Config.Binary, "conflicts", "resolve", copyPath, "--keep", "copy", "--cluster",
+		f.Cluster.InfoPath()).CombinedOutput()
+	require.Error(t, err, "%s", output)
+	require.Contains(t, string(output), "is not its original")
+	require.Equal(t, "rootnew", f.Hosts[0].RunScript("cat ../index.db ../index.conflict-*"))
+}
+
+func TestLostUpdateLeavesTheCopyOfADisplacedSaveIntact(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("claim", "base")
+	script := f.StartSuspendedScript(e2e.FormatPython(`
+import concurrent.futures
+claim, lock = os.open("claim", os.O_RDWR), os.open("lock", os.O_RDWR | os.O_CREAT)
+suspend()
+fcntl.flock(lock, fcntl.LOCK_EX)
+concurrent.futures.ThreadPoolExecutor(1).submit(os.pread, claim, 1, 0).result()
+os.pwrite(claim, b"W", 0)
+os.close(claim)`))
+	release := f.HoldExports("claim")
+	f.Hosts[1].MustWriteFile("claim", "saved!")
+	f.WaitForHeldRequests(true)
+	f.PutObject("claim", "object")
+	release()
+	f.WaitUntil(func() error {
+		return e2e.CompareContent("saved!", []byte(f.Hosts[1].RunScript("find -name 'claim.conflict*' -exec cat {} +")))
+	})
+	require.NoError(t, script.FinishScript())
+	require.Equal(t, "Wase object saved!", f.Hosts[1].RunScript("grep -h . claim* | LC_ALL=C sort | xargs"))
 }

@@ -1,7 +1,10 @@
 package fuse
 
 import (
+	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
@@ -133,4 +136,51 @@ for index in range(1, 10):
     write_file("../../status", b"open")
     require_equal([read_file(f"{remote}claim{index - offset}/status") for offset in (1, 0)], [b"closed", b"open"])
     require_equal(os.getcwd(), f"{local}claim{index}/scans/pages")`)
+}
+
+// raceDirectoryRenames requires one winner whenever two hosts call rename_directory(source, target), which returns 0 or
+// a negative errno.
+func raceDirectoryRenames(f *e2e.Fixture, definitions string) {
+	f.T.Helper()
+	f.RunPython(definitions + `
+def claim_job(directory, delay):
+    time.sleep(delay)
+    results.append(rename_directory(f"{directory}job{index}", f"{directory}job{index}.claimed"))
+
+for index in range(200):
+    results = []
+    os.mkdir(f"{remote}job{index}")
+    run_threads(lambda: claim_job(remote, 0), lambda: claim_job(local, random.random() * 0.02))
+    require_equal(sorted(results), [-errno.ENOENT, 0])`)
+}
+
+func TestOneRingWinsTheRenameOfADirectory(t *testing.T) {
+	skipWithoutRings(t)
+	raceDirectoryRenames(e2e.StartDistantCluster(t), ringDefinitions+`
+def rename_directory(source, target):
+    IORING_OP_RENAMEAT, AT_FDCWD = 35, -100
+    source, target = (ctypes.create_string_buffer(path.encode()) for path in (source, target))
+    return Ring().submit_request(IORING_OP_RENAMEAT, AT_FDCWD, ctypes.addressof(target), source,
+        AT_FDCWD & 0xffffffff)`)
+}
+
+func TestExclusiveCreateFailsForNamesThatTheHostHasNotSeen(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[1].MustWriteFile("first", "")
+	f.Hosts[0].RunScript("echo -n old > file; mkdir directory; ln -s absent symlink")
+	for _, name := range []string{"file", "directory", "symlink", "file"} {
+		_, err := f.Hosts[1].Open(name, e2e.ExclusiveCreateFlags)
+		require.ErrorIs(t, err, syscall.EEXIST, name)
+	}
+	f.Hosts[1].RequireContent("file", "old")
+}
+
+func TestExclusiveCreateResolvesAnEarlierComponentWithTheSameName(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[1].MustWriteFile("first", "")
+	f.Hosts[0].RunScript("mkdir a b; ln -s b symlink")
+	for path, resolvedPath := range map[string]string{"a/a": "a/a", "symlink/b": "b/b"} {
+		require.NoError(t, f.Hosts[1].StartWrite(path, e2e.ExclusiveCreateFlags, "new").Close())
+		f.Hosts[0].RequireContent(resolvedPath, "new")
+	}
 }

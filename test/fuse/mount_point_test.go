@@ -1,14 +1,18 @@
 package fuse
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -142,4 +146,113 @@ func TestMountPointBehindASymlinkKeepsOneDeadMount(t *testing.T) {
 	direct.stopMount(mount, syscall.SIGKILL)
 	require.NoError(t, exec.Command(direct.Cluster.Config.Binary, "mount-guard", "--remove", linked.path).Run())
 	require.Zero(t, direct.countMounts())
+}
+
+// Each fstat of a reopened descriptor makes the mount close a duplicate of it, and so wait for its own reply.
+func TestMountThatIsKilledWhileItWaitsForItselfFailsItsCallers(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	host, result := f.Cluster.Hosts[0], make(chan error, 1)
+	go func() {
+		_, err := f.TryPython(fmt.Sprintf(`
+import contextlib, glob, signal
+mount_id = %d
+
+def describe_until_error(descriptor):
+    with contextlib.suppress(OSError):
+        while True:
+            os.fstat(descriptor)
+
+def wait_for_stop():
+    while True:
+        with contextlib.suppress(OSError):  # A thread can end.
+            states = {read_file(path).split()[2] for path in glob.glob(f"/proc/{mount_id}/task/*/stat")}
+            if states <= {b"T", b"D"}:
+                return states
+
+write_file(local + "doc", b"old")
+older = os.open(local + "doc", os.O_RDONLY)
+write_file(local + "doc", b"newer")
+newer = os.open(f"/proc/self/fd/{older}", os.O_RDONLY)
+callers = [start_process(describe_until_error, newer) for _ in range(4)]
+while True:
+    time.sleep(0.01)
+    os.kill(mount_id, signal.SIGSTOP)
+    if b"D" in wait_for_stop():
+        break
+    os.kill(mount_id, signal.SIGCONT)
+os.kill(mount_id, signal.SIGKILL)
+join_processes(callers)`, host.PID()))
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		require.NoError(t, err)
+	case <-time.After(e2e.ConditionTimeout):
+		_ = syscall.Unmount(host.MountPath, syscall.MNT_FORCE) // It aborts the connection even if it fails with EBUSY.
+		t.Fatalf("the calls have outlasted their killed mount: %v", <-result)
+	}
+}
+
+// cloneWatchdog returns a command with the arguments and the abort file of the watchdog of the process mountID.
+func cloneWatchdog(f *e2e.Fixture, mountID int) *exec.Cmd {
+	var command *exec.Cmd
+	f.WaitUntil(func() error {
+		processes, err := procfs.AllProcs()
+		require.NoError(f.T, err)
+		for _, candidate := range processes {
+			if stat, err := candidate.Stat(); err != nil || stat.PPID != mountID {
+				continue
+			}
+			if arguments, _ := candidate.CmdLine(); len(arguments) > 1 && arguments[1] == "--abort-killed-mount" {
+				command = exec.CommandContext(f.T.Context(), f.Cluster.Config.Binary, arguments[1:]...)
+				command.Stdout = duplicateOutput(f, candidate.PID)
+				return nil
+			}
+		}
+		return fmt.Errorf("process %d has no watchdog", mountID)
+	})
+	return command
+}
+
+func duplicateOutput(f *e2e.Fixture, processID int) *os.File {
+	output, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/1", processID), os.O_WRONLY, 0)
+	require.NoError(f.T, err)
+	f.T.Cleanup(func() { output.Close() })
+	return output
+}
+
+// After a slow exit, the watchdog can act when another mount has the directory, and usually also the connection number.
+func TestLateWatchdogAbortsNoLaterMount(t *testing.T) {
+	const deathSignal = syscall.Signal(60)
+	f := e2e.StartSmallCluster(t)
+	mount := f.Cluster.Hosts[0]
+	watchdog := cloneWatchdog(f, mount.PID())
+	_, err := watchdog.StdinPipe() // It stays open, as in a mount that has not exited.
+	require.NoError(t, err)
+	f.Hosts[0].Stop()
+	mount.Stop()
+	require.NoError(t, mount.Restart(t.Context()))
+	writer := f.StartProcess(0)
+	file := writer.StartWrite("doc", os.O_WRONLY|os.O_CREATE, "body")
+
+	require.NoError(t, watchdog.Start())
+	f.WaitUntil(func() error { // Before the Go runtime has its handlers, the signal would end the process.
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", watchdog.Process.Pid))
+		_, mask, _ := strings.Cut(string(status), "SigCgt:")
+		var caught uint64
+		if _, _ = fmt.Sscanf(mask, "%x", &caught); caught&(1<<(deathSignal-1)) == 0 {
+			return fmt.Errorf("the watchdog catches the signals %#x", caught)
+		}
+		return nil
+	})
+	go func() { // ends with the watchdog
+		for watchdog.Process.Signal(deathSignal) == nil {
+			time.Sleep(e2e.PollInterval)
+		}
+	}()
+	require.NoError(t, watchdog.Wait())
+
+	require.NoError(t, file.Close())
+	writer.RequireContent("doc", "body")
 }

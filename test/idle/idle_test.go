@@ -1,4 +1,5 @@
 // Package idle tests handles that stay unused for longer than the gateways keep their temporary records.
+// They sleep for minutes, so they have a package of their own, in which they wait for no other test.
 package idle
 
 import (

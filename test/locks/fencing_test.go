@@ -3,6 +3,7 @@ package locks
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -116,4 +117,63 @@ func TestTemporaryFileLosesToPutAfterItsHostWasFenced(t *testing.T) {
 	f.Cluster.Hosts[0].Resume()
 	f.WaitUntil(func() error { return f.Hosts[0].Rename("scan.tmp", "scan.pdf") })
 	f.WaitForTree(e2e.Tree{"lock": "base", "scan.pdf": "object", "scan.conflict.pdf": "file"})
+}
+
+func TestHolderThatWasGrantedAfterCloseOfAnotherDescriptorIsFenced(t *testing.T) {
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
+	f.Hosts[1].RunScript("printf index > x.idx; printf old > x.dat")
+	index, firstByte := f.Hosts[1].OpenFile("x.idx", os.O_RDWR), fileagent.Lock{Kind: fileagent.POSIX, Length: 1}
+	require.NoError(t, index.Lock(firstByte))
+	script := f.StartSuspendedScript(e2e.FormatPython(`
+import errno
+index = os.open("x.idx", os.O_RDWR)
+thread = threading.Thread(target=fcntl.lockf, args=[index, fcntl.LOCK_EX, 1, 0])
+thread.start()
+suspend()
+second = os.open("x.idx", os.O_RDWR)
+fcntl.lockf(second, fcntl.LOCK_EX, 1, 4)
+os.close(second)
+os.symlink("second", "closed")
+thread.join()
+os.symlink("index", "granted")
+while os.path.isdir(os.environ["signals"]) and not os.path.exists(os.environ["signals"] + "/expired"):
+    time.sleep(0.05)
+try:
+    os.unlink("x.dat")
+except OSError as error:
+    assert error.errno == errno.EIO, error`))
+	f.WaitForLockWaiters(1)
+	result := make(chan error, 1)
+	go func() { result <- script.FinishScript() }()
+	f.WaitForObject("closed", "second")
+	require.NoError(t, index.Unlock(firstByte))
+	f.WaitForObject("granted", "index")
+	f.ExpireLease(func() { require.NoError(t, index.Lock(firstByte)) })
+	require.NoError(t, os.WriteFile(script.SignalDirectory+"/expired", nil, 0o600))
+	require.NoError(t, <-result)
+	f.Hosts[1].RequireContent("x.dat", "old")
+}
+
+func TestRestartedMountFencesTheHoldersOfEarlierLocks(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
+	holder, creator, bystander, mount := f.StartProcess(0), f.StartProcess(0), f.Hosts[0], f.Cluster.Hosts[0]
+	document := filepath.Join(holder.Directory, "doc") // The working directories stay on the first mount.
+	bystander.MustWriteFile(document, "base")
+	bystander.OpenFile(document, os.O_RDWR)
+	lock, name := holder.OpenFile("lock", os.O_RDWR|os.O_CREATE), creator.OpenFile("name", e2e.ExclusiveCreateFlags)
+	require.NoError(t, lock.Lock(e2e.ExclusiveFlock))
+	script := f.StartSuspendedScript(`flock --close script.lock bash -c 'suspend; printf stale > ` + document + `'`)
+	for _, endMount := range []func(){mount.Kill, mount.Stop} {
+		endMount()
+		require.NoError(t, mount.Restart(t.Context()))
+		require.ErrorIs(t, holder.WriteFile(document, []byte("stale")), syscall.EIO)
+		require.ErrorIs(t, creator.Unlink(document), syscall.EIO)
+		bystander.MustWriteFile(document, "bystander")
+	}
+	require.ErrorContains(t, script.FinishScript(), "Input/output error")
+	bystander.RequireContent(document, "bystander")
+	_, _ = lock.Close(), name.Close() // The first mount cannot answer.
+	holder.MustWriteFile(document, "closed")
+	require.NoError(t, creator.Unlink(document))
 }

@@ -6,8 +6,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
@@ -73,4 +75,95 @@ func TestLockSurvivesRenameImportAndObjectDelete(t *testing.T) {
 	require.ErrorIs(t, contender.Lock(e2e.NonBlockingFlock), syscall.EAGAIN)
 	require.NoError(t, holder.Unlock(e2e.ExclusiveFlock))
 	require.NoError(t, contender.Lock(e2e.NonBlockingFlock))
+}
+
+func TestLockStaysUntilTruncationOfAnotherProcessIsPublished(t *testing.T) {
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, GatewayArgs: e2e.LongLease})
+	holder, directories := f.AddHostWithShortTimeout(), f.CreateLedDirectories()
+	successor, mount, path, lockPath := f.Hosts[0], f.Cluster.Hosts[1], directories[0]+"/doc", directories[2]+"/lock"
+	successor.MustWriteFile(path, "old")
+	successor.MustWriteFile(lockPath, "old")
+	lock, successorLock := holder.OpenFile(lockPath, os.O_RDONLY), successor.OpenFile(lockPath, os.O_RDONLY)
+	f.WaitUntil(func() error { return lock.Lock(e2e.ExclusiveFlock) })
+	f.Hosts[0] = holder
+	// The first close makes the truncation durable, so the last one returns without a request.
+	truncation := f.StartSuspendedScript("exec 3> " + path + " 4>&3 4>&-; suspend")
+
+	require.NoError(t, mount.SetBlockedPeers(t.Context(), f.Cluster.Gateways[:1], f.Cluster.Gateways[:1]))
+	require.NoError(t, truncation.FinishScript())
+	require.ErrorIs(t, lock.Unlock(e2e.ExclusiveFlock), syscall.EIO)
+	require.ErrorIs(t, successorLock.Lock(e2e.NonBlockingFlock), syscall.EWOULDBLOCK)
+	require.NoError(t,
+		errors.Join(lock.Close(), mount.SetBlockedPeers(t.Context(), nil, nil), successorLock.Lock(e2e.ExclusiveFlock)))
+	successor.RequireContent(path, "")
+}
+
+func TestUnlockOfRemovedFileLeavesNoChunkToPin(t *testing.T) {
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript(e2e.FormatPython(`
+import fcntl
+writer, reader = os.open("scratch", os.O_RDWR | os.O_CREAT), os.open("scratch", os.O_RDONLY)
+fcntl.flock(writer, fcntl.LOCK_EX)
+os.unlink("scratch")
+os.write(writer, b"content")
+fcntl.flock(writer, fcntl.LOCK_UN)
+time.sleep(21)  # The mount pins its chunks every 20 s.`))
+	log, err := os.ReadFile(f.Cluster.Hosts[0].LogPath)
+	require.NoError(t, err)
+	require.NotContains(t, string(log), "shard 0")
+}
+
+// The mount refuses the first attempt of the stat with ESTALE, and the kernel repeats it. That is not a timeout.
+func TestStatOfARenamedDirectoryKeepsLockedHandles(t *testing.T) {
+	output := e2e.UseSharedCluster(t).RunPython(`
+write_file(local + "locked", b"old")
+locked = os.open(local + "locked", os.O_RDWR)
+fcntl.flock(locked, fcntl.LOCK_EX)
+os.pwrite(locked, b"n", 0)
+for index in range(5):
+    name = f"directory{index}"
+    os.mkdir(remote + name)
+    os.chdir(local + name)
+    os.rename(remote + name, remote + name + "-renamed")
+    os.stat(".")
+os.pwrite(locked, b"ew", 1)
+os.close(locked)
+print(read_file(remote + "locked").decode())`)
+	assert.Equal(t, "new", output)
+}
+
+func TestPOSIXLockAdvancesDescriptorsOfOtherOpeners(t *testing.T) {
+	const increment = `
+def increment(reader, writer):
+    suspend()
+    fcntl.lockf(writer, fcntl.LOCK_EX)
+    os.pwrite(writer, b"%d" % (int(os.pread(reader, 1, 0)) + 1), 0)
+    fcntl.lockf(writer, fcntl.LOCK_UN)
+`
+	for name, program := range map[string]string{
+		"inherited": `
+reader, writer = os.open("counter", os.O_RDONLY), os.open("counter", os.O_WRONLY)
+if os.fork() == 0:
+    increment(reader, writer)
+else:
+    sys.exit(os.wait()[1] != 0)`,
+		"opener-exited": `
+left, right = socket.socketpair()
+if os.fork() == 0:
+    socket.send_fds(left, [b"x"], [os.open("counter", os.O_RDONLY)])
+    os._exit(0)
+os.wait()
+increment(socket.recv_fds(right, 1, 1)[1][0], os.open("counter", os.O_WRONLY))`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := e2e.UseSharedCluster(t)
+			f.Hosts[1].MustWriteFile("counter", "0")
+			unrelated := f.Hosts[0].OpenFile("counter", os.O_RDONLY)
+			script := f.StartSuspendedScript(e2e.FormatPython(increment + program))
+			f.Hosts[1].MustWriteFile("counter", "5")
+			require.NoError(t, script.FinishScript())
+			f.Hosts[1].RequireContent("counter", "6")
+			e2e.RequireHandleContent(t, unrelated, "0")
+		})
+	}
 }
