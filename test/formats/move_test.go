@@ -41,8 +41,8 @@ func listCurrentKeys(t *testing.T, bucket *s3client.Client) (keys []string) {
 	return keys
 }
 
-// writeMoveArchive kills a cluster during the move of the exported directory "old" to "new". Programs have changed files
-// that still wait for their copies, and a PUT has displaced a save whose conflict copy is not exported.
+// writeMoveArchive kills a cluster during the move of the exported directory "old" to "new". Programs have changed
+// files that still wait for their copies, and a PUT has displaced a save whose conflict copy is not exported.
 func writeMoveArchive(t *testing.T, archive string) {
 	require.NoFileExists(t, archive)
 	c := devclustertest.Start(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1})
@@ -79,14 +79,14 @@ func writeMoveArchive(t *testing.T, archive string) {
 	runCommand(t, "tar", "-czf", archive, "--numeric-owner", "-C", c.Config.Directory, "data")
 }
 
-// readPrivateFiles returns the content of each file below root, where no entry may be open to other users.
-func readPrivateFiles(t *testing.T, root string) map[string]string {
+// readPrivateFiles returns the content of each file below root, where only publicPath may be open to other users.
+func readPrivateFiles(t *testing.T, root, publicPath string) map[string]string {
 	contentByPath := map[string]string{}
 	require.NoError(t, fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
 		require.NoError(t, err)
 		info, err := entry.Info()
 		require.NoError(t, err)
-		if path != "." && path != "raced" { // Before cluster version 3 a PUT kept no permissions.
+		if path != "." && path != publicPath {
 			require.Zero(t, info.Mode()&0o077, "%s has mode %v", path, info.Mode())
 		}
 		if !entry.IsDir() {
@@ -112,10 +112,15 @@ func checkMoveArchive(t *testing.T, archive string) {
 	delete(expected, "new/waiting/2")
 	delete(expected, "new/waiting/3")
 
+	var publicPath string
+	if filepath.Base(archive) == "0700cb2.tar.gz" { // That version has imported the PUT with the default mode.
+		publicPath = "raced"
+	}
+
 	c := openArchive(t, archive, devcluster.Config{Directory: t.TempDir(), Gateways: 1, Stores: 1})
 	host, err := c.AddHost(t.Context())
 	require.NoError(t, err)
-	files := readPrivateFiles(t, host.MountPath)
+	files := readPrivateFiles(t, host.MountPath, publicPath)
 	paths := slices.Collect(maps.Keys(files))
 	copyIndex := slices.IndexFunc(paths, conflictTagPattern.MatchString)
 	require.GreaterOrEqual(t, copyIndex, 0, "no conflict copy is in %q", paths)
@@ -126,7 +131,7 @@ func checkMoveArchive(t *testing.T, archive string) {
 	keys := listCurrentKeys(t, s3client.New(&c.Info, ""))
 	isMarkerOfNew := func(key string) bool { return strings.HasPrefix(key, "new/") && strings.HasSuffix(key, "/") }
 	require.ElementsMatch(t, paths, slices.DeleteFunc(keys, isMarkerOfNew))
-	require.Equal(t, expected, readPrivateFiles(t, host.MountPath))
+	require.Equal(t, expected, readPrivateFiles(t, host.MountPath, publicPath))
 	runCommand(t, c.Config.Binary, "fsck", "--content", "--cluster", c.InfoPath())
 }
 
