@@ -27,6 +27,9 @@ func (s *Service) CheckName(ctx context.Context, location model.Location) error 
 // left.
 func (s *Service) checkAllKeysOfName(ctx context.Context, location model.Location) error {
 	entry, err := s.engine.GetSummary(ctx, location)
+	if entry != nil && entry.Stat.Kind != model.KindDirectory && !entry.NeedsMetadata {
+		return s.engine.CheckFileAndPrefix(ctx, location)
+	}
 	if err == nil {
 		err = s.engine.CheckName(ctx, location)
 	}
@@ -39,7 +42,7 @@ func (s *Service) checkAllKeysOfName(ctx context.Context, location model.Locatio
 	if err != nil || entry == nil || entry.NeedsMetadata || location.Directory == model.RootParent {
 		return err
 	}
-	isKeyless, err := s.engine.CheckOtherKeys(ctx, location, entry.Stat.Kind)
+	isKeyless, err := s.engine.CheckDirectoryKeys(ctx, location)
 	if err != nil || !isKeyless {
 		return err
 	}

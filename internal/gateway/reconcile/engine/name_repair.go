@@ -71,41 +71,100 @@ func (e *Engine) confirmCheckingImport(location model.Location, current *bucket.
 	}
 }
 
-// CheckOtherKeys imports what the bucket has for the name at location, whose entry has kind: the prefix
-// beside a file, or the key beside a directory and its marker. It reports whether a directory has no key left.
-func (e *Engine) CheckOtherKeys(
-	ctx context.Context, location model.Location, kind model.Kind,
-) (isKeyless bool, err error) {
+// CheckFileAndPrefix is CheckName for a file that also imports the prefix beside it. Both requests are sent at once.
+func (e *Engine) CheckFileAndPrefix(ctx context.Context, location model.Location) error {
 	directory, err := e.GetCurrentDirectory(ctx, location.Directory)
+	if err != nil {
+		return err
+	}
+	prefix, isPossible := getPossiblePrefix(directory, location.Name)
+	var keys []KeyHints
+	err = e.runBoth(ctx,
+		func(ctx context.Context) error { return e.checkNameIn(ctx, directory, location) },
+		func(ctx context.Context) (err error) {
+			if isPossible {
+				keys, err = e.listFirstKeys(ctx, prefix, 1)
+			}
+			return err
+		})
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	// The subdirectory follows the import of the file's deletion, which frees its name.
+	directory, err = e.GetCurrentDirectory(ctx, location.Directory)
+	if err != nil {
+		return err
+	}
+	if prefix, isPossible = getPossiblePrefix(directory, location.Name); !isPossible {
+		return nil
+	}
+	return e.probeSubdirectory(ctx, directory.ID, prefix)
+}
+
+// getPossiblePrefix returns the prefix of name in directory, and whether keys below it could appear under that name.
+func getPossiblePrefix(directory *namespace.Directory, name string) (prefix string, isPossible bool) {
+	prefix = directory.GetKey(name, model.KindFile) + "/"
+	return prefix, len(prefix) <= directory.KeyLimit && !IsReserved(prefix) && !keymap.IsAlias(name)
+}
+
+// CheckDirectoryKeys imports the marker of the directory at location, and the key beside it. It reports whether the
+// directory has no key left.
+func (e *Engine) CheckDirectoryKeys(ctx context.Context, location model.Location) (isKeyless bool, err error) {
+	parent, err := e.GetCurrentDirectory(ctx, location.Directory)
 	if err != nil {
 		return false, err
 	}
-	key := directory.GetKey(location.Name, model.KindFile)
-	if prefix := key + "/"; len(prefix) > directory.KeyLimit || IsReserved(prefix) || keymap.IsAlias(location.Name) {
+	prefix, isPossible := getPossiblePrefix(parent, location.Name)
+	if !isPossible {
 		return false, nil
-	} else if kind != model.KindDirectory {
-		return false, e.probeSubdirectory(ctx, directory.ID, prefix)
 	}
-	const keyCount = 2
-	err = e.runConcurrently(ctx, keyCount, keyCount, func(ctx context.Context, index int) (err error) {
-		if index == 0 {
-			isKeyless, err = e.checkMarker(ctx, key+"/")
-		} else if !IsReserved(key) {
-			err = e.importIfDifferent(ctx, key, true)
-		}
-		return err
-	})
+	err = e.runBoth(ctx,
+		func(ctx context.Context) (err error) {
+			isKeyless, err = e.checkMarker(ctx, prefix)
+			return err
+		},
+		func(ctx context.Context) error {
+			if key := prefix[:len(prefix)-1]; !IsReserved(key) {
+				return e.importIfDifferent(ctx, key, true)
+			}
+			return nil
+		})
 	return isKeyless && err == nil, err
 }
 
-// checkMarker imports the marker of prefix if it differs, and reports whether prefix has no key left.
+// checkMarker imports the marker of prefix if it differs, and reports whether prefix has no key left. The HEAD of a
+// known marker does not wait for the listing.
 func (e *Engine) checkMarker(ctx context.Context, prefix string) (isKeyless bool, err error) {
-	first, err := e.listFirstKeys(ctx, prefix, 1)
+	reply, err := e.getRecord(ctx, prefix)
 	if err != nil {
 		return false, err
 	}
+	isKnown := reply.Record.GetCurrent().Exists()
+	var first []KeyHints
+	err = e.runBoth(ctx,
+		func(ctx context.Context) (err error) {
+			first, err = e.listFirstKeys(ctx, prefix, 1)
+			return err
+		},
+		func(ctx context.Context) error {
+			if isKnown {
+				return e.importIfDifferent(ctx, prefix, true)
+			}
+			return nil
+		})
 	hasMarker := len(first) > 0 && first[0].Key == prefix
-	return len(first) == 0, e.importIfDifferent(ctx, prefix, hasMarker)
+	if err == nil && (!isKnown || !hasMarker) {
+		err = e.importIfDifferent(ctx, prefix, hasMarker)
+	}
+	return len(first) == 0, err
+}
+
+// runBoth calls first and second concurrently, and returns the earlier error.
+func (e *Engine) runBoth(ctx context.Context, first, second func(context.Context) error) error {
+	steps := [...]func(context.Context) error{first, second}
+	return e.runConcurrently(ctx, len(steps), len(steps), func(ctx context.Context, index int) error {
+		return steps[index](ctx)
+	})
 }
 
 // CheckOwnKey compares the entry at location with one HEAD: of its key, or of its marker if it is a directory.
