@@ -49,6 +49,16 @@ func TestCopyRestoresAVersionOfADeletedFile(t *testing.T) {
 	require.Equal(t, "640", f.Hosts[0].RunScript("stat -c %a scan.pdf"))
 }
 
+// The readers need more blocks than a mount requests ahead, and some leave theirs unused.
+func TestConcurrentReadersOfALargeVersionGetItsBytes(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.UseSharedCluster(t)
+	f.ImportObject("video.bin", e2e.GenerateContent(1, 33<<20+17))
+	f.Hosts[1].RunScript(`version=$(echo .duplexfs-versions/video.bin/*)
+		cmp -n 5M "$version" video.bin
+		printf '%s\n' 0 1 3000000 20000001 | xargs -P 4 -I OFFSET cmp -i OFFSET "$version" video.bin`)
+}
+
 func TestHistoryHasTheVersionsAndRetainedCopiesOfOneKey(t *testing.T) {
 	e2e.SkipUnlessRoot(t)
 	f := e2e.UseSharedCluster(t)

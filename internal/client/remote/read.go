@@ -18,6 +18,8 @@ const (
 	largeBlockBytes  = 1 << 20
 	smallBlockBytes  = 64 << 10
 	maxPrefetchCount = 64
+	// maxDescentWindow is small because each read of a descent visits its whole window.
+	maxDescentWindow = 4 * largeBlockBytes
 	// Blocks of at least minBulkBytes use the bulk connections, where they delay no lookup.
 	minBulkBytes = 256 << 10
 )
@@ -27,6 +29,8 @@ type ReadAhead struct {
 	runStart       uint64
 	nextOffset     uint64
 	prefetchOffset uint64
+	// descentBytes is the length of the runs before runStart if each began just below its predecessor, as with tac.
+	descentBytes uint64
 	// countedSecond is when streamCounter last counted this reader.
 	countedSecond int64
 }
@@ -60,9 +64,17 @@ func (s *streamCounter) countStream(stream *ReadAhead) uint64 {
 func (r *ReadAhead) recordRead(start, end, maxWindow uint64) ReadPlan {
 	tolerance := 4 * (end - start)
 	if start > r.nextOffset+tolerance || start+tolerance < r.nextOffset || start < r.runStart {
-		*r = ReadAhead{runStart: start}
+		var descentBytes uint64
+		if start < r.runStart && end+tolerance >= r.runStart {
+			descentBytes = r.descentBytes + r.runStart - start
+		}
+		*r = ReadAhead{runStart: start, descentBytes: descentBytes}
 	}
 	r.nextOffset = max(r.nextOffset, end)
+	if r.descentBytes > 4*smallBlockBytes && start == r.runStart {
+		window := min(r.descentBytes, maxDescentWindow, maxWindow, start)
+		return ReadPlan{IsSequential: true, PrefetchStart: start - window, PrefetchEnd: start}
+	}
 	runLength := r.nextOffset - r.runStart
 	isSequential := r.runStart == 0 || runLength > 4*smallBlockBytes
 	if !isSequential || runLength < 2*smallBlockBytes {

@@ -3,6 +3,7 @@ package remote
 import (
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
 )
 
 // ListVersions calls mountrpc.ListVersions.
@@ -17,7 +18,11 @@ func (c *Client) FindVersion(request *protocol.VersionRequest) (*protocol.Versio
 
 // ReadVersion calls mountrpc.ReadVersion.
 func (c *Client) ReadVersion(request *protocol.ReadVersionRequest) (*protocol.Bytes, error) {
-	return Call(c.NewCallContext(), c, mountrpc.ReadVersion, request)
+	router := c.router
+	if request.Length >= minBulkBytes {
+		router = router.Bulk()
+	}
+	return membership.CallShard(c.NewCallContext(), router, request.GetShard(), mountrpc.ReadVersion, request)
 }
 
 // GetReport calls mountrpc.GetReport.

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -58,6 +59,8 @@ type fileSystem struct {
 	fuse.RawFileSystem
 	config Config
 	listed listedVersions
+	// upcomingSlots has maxUpcomingCount.
+	upcomingSlots *semaphore.Weighted
 
 	mutex sync.Mutex
 	// The kernel bounds the nodes, since it keeps each in its own cache, and the descriptions.
@@ -77,6 +80,7 @@ func Wrap(wrapped fuse.RawFileSystem, config Config) *FileSystem {
 	return &fileSystem{
 		RawFileSystem: wrapped, config: config, nodes: map[uint64]*node{}, idByKey: map[nodeKey]uint64{},
 		readers: map[uint64]*reader{}, listings: map[uint64]*listing{},
+		upcomingSlots: semaphore.NewWeighted(maxUpcomingCount),
 	}
 }
 

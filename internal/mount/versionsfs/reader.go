@@ -11,7 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// blockBytes is the length of one call, and the memory of an open version.
+// blockBytes is the length of one call, and the memory that an open version keeps.
 const blockBytes = 2 << 20
 
 // reader is an open version. As on any file system, it keeps the rights of the user who opened it.
@@ -23,6 +23,8 @@ type reader struct {
 	// block holds the bytes at blockOffset.
 	block       []byte
 	blockOffset uint64
+	// upcoming holds the blocks after it that have been requested ahead, by offset.
+	upcoming map[uint64]*upcomingBlock
 }
 
 func (fs *fileSystem) Open(cancel <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -50,31 +52,40 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, input *fuse.ReadIn, buffer []
 		return fs.RawFileSystem.Read(cancel, input, buffer)
 	}
 	opened := getDescription(fs, fs.readers, input.Fh)
-	byteCount, err := opened.readAt(fs.config.Gateway, buffer[:input.Size], input.Offset)
+	byteCount, err := opened.readAt(fs, buffer[:input.Size], input.Offset)
 	if status.Is(err, status.NotFound) { // ENOENT is no error of read.
 		err = status.Errorf(status.DataLoss, "an open version is gone: %v", err)
 	}
 	return fuse.ReadResultData(buffer[:byteCount]), fs.config.ConvertError(err)
 }
 
-func (r *reader) readAt(gateway Gateway, buffer []byte, offset uint64) (byteCount int, err error) {
+func (r *reader) readAt(fs *fileSystem, buffer []byte, offset uint64) (byteCount int, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for byteCount < len(buffer) && offset < r.size {
 		if offset < r.blockOffset || offset >= r.blockOffset+uint64(len(r.block)) {
-			request := r.request
-			request.Offset = offset - offset%blockBytes
-			request.Length = min(blockBytes, r.size-request.Offset)
-			reply, err := gateway.ReadVersion(&request)
+			start := offset - offset%blockBytes
+			block, err := r.takeBlock(fs, start)
 			if err != nil {
 				return 0, err
 			}
-			r.block, r.blockOffset = reply.Data, request.Offset
+			r.block, r.blockOffset = block, start
 		}
 		copiedCount := copy(buffer[byteCount:], r.block[offset-r.blockOffset:])
 		byteCount, offset = byteCount+copiedCount, offset+uint64(copiedCount)
 	}
 	return byteCount, nil
+}
+
+// fetchBlock does not require r.mutex.
+func (r *reader) fetchBlock(gateway Gateway, offset uint64) ([]byte, error) {
+	request := r.request
+	request.Offset, request.Length = offset, min(blockBytes, r.size-offset)
+	reply, err := gateway.ReadVersion(&request)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Data, nil
 }
 
 // Lseek reports no holes.
