@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	directoryConcurrency = 16
+	// A directory takes one listing. The comparison of its content also reads inspectConcurrency objects at a time.
+	directoryConcurrency        = 64
+	contentDirectoryConcurrency = 16
 	// maxSuspectCount bounds memory: the walk pauses at this many suspects until they are decided.
 	maxSuspectCount = 100_000
 	// maxListedDifferences bounds CheckReport.Differences.
@@ -87,6 +89,9 @@ func (c *Client) Check(ctx context.Context, options CheckOptions) (*CheckReport,
 	if root.IsDirectory {
 		group, groupContext := errgroup.WithContext(ctx)
 		group.SetLimit(directoryConcurrency)
+		if options.CompareContent {
+			group.SetLimit(contentDirectoryConcurrency)
+		}
 		group.Go(func() error { return run.walkDirectory(groupContext, group, root.Key) })
 		err = group.Wait()
 	} else {
