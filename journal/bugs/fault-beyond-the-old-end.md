@@ -8,6 +8,8 @@ A writable handle advances at its first use under such a lock. The kernel answer
 | Raise the kernel's size to the maximum, without a request | A read far beyond the end then leaves a wrong size. Not built |
 | **Raise it to the size of the newest revision, and leave the handle** | Chosen. The fault becomes a request, which advances the handle or lowers the size again |
 
-It costs a lock one request for each writable mapping of another file in its process, up to 32.
+It costs a lock one request for each writable mapping of another file in its process, 64 at a time. At first a process
+with over 32 such mappings got none, so that the cost had a bound, and `SIGBUS` instead. A slower lock is the lesser harm
+(`TestLockOnAnotherFileExtendsEachOfManyWritableMappings`).
 
 **Impossible:** a mapping of which no page was ever used. `mmap` sends no request, so the mount could learn of it only by reading all mappings of each locker at each lock.

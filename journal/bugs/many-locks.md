@@ -12,3 +12,7 @@
 | Refuse the save | File servers hold hundreds of locks |
 
 The error also showed that a large cached file kept its pages when its refresh under a lock failed, as after a timeout. They are now dropped, so the next read reports the error.
+
+**Which 64.** They were those that a map yielded first, so a server that holds 300 locks and takes one more for an edit
+gave readers `EIO` under that very lock. The newest locks of the writing thread now come first
+(`TestNewestLockOfAWriterWithManyOthersAdvancesAReader`). A reader under any other lock still gets the error.

@@ -39,3 +39,10 @@ Cooperating and racing processes send the same requests, so each form of sharing
 
 After an immediate stop and after a killed mount, another host had all of about 1,500 rows and 600 LMDB commits. The four sums of `pgbench` were equal, and `pg_amcheck` passed.
 Throughput was not measured. A lock costs one request for each open file, and each unlock drops the cached pages of the files that have had a writer.
+
+## An open between a rewrite and a lock
+
+Such an open gets a second node, and the lock then advances the first to the same revision. The kernel cannot join two
+inodes, so two unlocked writers there conflict, and one gets `EIO` and a conflict copy. The open could instead advance the
+first handle and join it, as it does across an edit in place. Then a `cat` would let an editor overwrite a rewrite that it
+has never read, without a copy. The error is the safe answer, so that was not built.

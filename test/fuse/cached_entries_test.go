@@ -5,9 +5,11 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
@@ -92,8 +94,7 @@ run_threads(lambda: rename_repeatedly(local, "a"), lambda: rename_repeatedly(rem
 require_equal([read_file(local + name + "/inner/file") for name in ("a50", "b50")], [b"content"] * 2)`)
 }
 
-func TestOldPathEndsWithTheRenameThatBeatsThisHostsOwn(t *testing.T) {
-	e2e.StartDistantCluster(t).RunPython(cachedDirectories + `
+const racingDirectoryRenames = cachedDirectories + `
 def rename_directory(directory, name, suffix):
     try:
         os.rename(directory + name, directory + name + suffix)
@@ -107,7 +108,14 @@ for index in range(10):
     delayed = threading.Timer(index * 0.001, rename_directory, (local, name, "-local"))
     delayed.start()
     rename_directory(remote, name, "-remote")
-    delayed.join()`)
+    delayed.join()`
+
+func TestOldPathEndsWithTheRenameThatBeatsThisHostsOwn(t *testing.T) {
+	e2e.StartDistantCluster(t).RunPython(racingDirectoryRenames)
+}
+
+func TestOldPathOfAnUntraceableCallerEndsWithTheRenameThatBeatsThisHostsOwn(t *testing.T) {
+	e2e.StartDistantClusterWithoutTracing(t, 2*time.Millisecond).RunPython(racingDirectoryRenames)
 }
 
 func TestKernelLooksUpADirectoryOnlyOncePerLease(t *testing.T) {
@@ -120,5 +128,5 @@ for _ in range(200):
 		return strings.Count(f.Cluster.Hosts[0].ReadLogTail(10_000), strconv.Quote(name))
 	}
 	require.GreaterOrEqual(t, countLookups("file"), 200)
-	require.Less(t, countLookups("inner"), 100)
+	require.Equal(t, caller.MayTraceCallers(), countLookups("inner") < 100)
 }

@@ -67,19 +67,3 @@ address = map_and_cache(keeps_descriptor=False)
 terminate_fork(lambda: ctypes.memset(address, ord("B"), 1),
     lambda: (libc.syncfs(os.open(".", os.O_RDONLY)), time.sleep(0.03)))`))
 }
-
-func TestKnownBugWriteBackBeforeASecondDescriptorsSaveMakesAConflictCopy(t *testing.T) {
-	f := e2e.UseSharedCluster(t)
-	f.RunPython(`
-write_file(local + "table", b"...")
-header, record, lock = (os.open(local + name, os.O_RDWR | os.O_CREAT) for name in ("table", "table", "lock"))
-mapping = mmap.mmap(header, 1)
-fcntl.flock(lock, fcntl.LOCK_EX)
-mapping[:] = b"H"
-import ctypes
-ctypes.CDLL(None).syncfs(header)
-os.pwrite(record, b"R", 2)
-os.close(record)
-require_eio(mapping.flush)`)
-	devclustertest.ExpectViolation(t, "review/03", f.SyncAndCompare(e2e.Tree{"table": "H.R", "lock": ""}))
-}

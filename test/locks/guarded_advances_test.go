@@ -119,6 +119,19 @@ join_processes(readers)
 require_equal(os.read(ready[0], 99), b"!")`)
 }
 
+func TestNewestLockOfAWriterWithManyOthersAdvancesAReader(t *testing.T) {
+	e2e.UseSharedCluster(t).RunPython(guardedTable + `
+reader = os.open(local + "table", os.O_RDONLY)
+require_equal(read_locked(reader), b"old.")
+for number in range(300):
+    fcntl.flock(os.open(f"{remote}{number}", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+for content in b"one.", b"two.", b"six.", b"ten.":
+    with open(remote + "index") as locked:
+        fcntl.flock(locked, fcntl.LOCK_EX)
+        write_file(remote + "table", content, 0)
+    require_equal(read_locked(reader), content)`)
+}
+
 func TestLockAdvancesAReaderThatHasManyOtherLocks(t *testing.T) {
 	e2e.UseSharedCluster(t).RunPython(guardedTable + `
 for number in range(200):

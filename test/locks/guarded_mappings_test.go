@@ -71,3 +71,39 @@ fcntl.flock(lock, fcntl.LOCK_UN)
 require_equal([send_file(table), os.fstat(table).st_size], [expected, 20_000])
 require_equal(ctypes.string_at(address, 20_000), expected)`)
 }
+
+func TestLockOnAnotherFileExtendsEachOfManyWritableMappings(t *testing.T) {
+	e2e.UseSharedCluster(t).RunPython(`
+import ctypes
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+addresses = []
+for index in range(100):
+    write_file(remote + str(index), b"a" * 5000)
+    table = os.open(local + str(index), os.O_RDWR)
+    addresses.append(libc.mmap(None, 1 << 20, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, table, 0))
+    require_equal(ctypes.string_at(addresses[-1], 1), b"a")
+    write_file(remote + str(index), b"b" * 20_000, 0)
+fcntl.flock(os.open(local + "lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+require_equal({ctypes.string_at(address + 19_999, 1) for address in addresses}, {b"b"})`)
+}
+
+func TestStoreMergesWithTheWriteOfASecondDescriptorAfterItsWriteBack(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
+import ctypes
+write_file(local + "table", b".....")
+header, lock = (os.open(local + name, os.O_RDWR | os.O_CREAT) for name in ("table", "lock"))
+mapping = mmap.mmap(header, 5)
+fcntl.flock(lock, fcntl.LOCK_EX)
+os.pwrite(header, b"W", 1)
+for offset in 0, 4:
+    mapping[offset] = ord("H")
+    ctypes.CDLL(None).syncfs(header)
+os.pwrite(header, b"W", 3)
+record = os.open(local + "table", os.O_RDWR)
+os.pwrite(record, b"R", 2)
+os.close(record)
+mapping.flush()`)
+	f.WaitForTree(e2e.Tree{"table": "HWRWH", "lock": ""})
+}

@@ -59,6 +59,8 @@ type draft struct {
 	// isTimeExplicit means that a program has set modifyTime since the last change.
 	isTimeExplicit bool
 	deferred       deferredAttributes
+	// padding lists written bytes that equal those of base. See padding.go.
+	padding model.Ranges[bool]
 
 	// isInexact means that base has other bytes than the revision that it names. Only appends can replace that.
 	isInexact bool
@@ -82,7 +84,7 @@ func newDraft(base model.Snapshot) draft {
 // clone returns a draft that later changes of d do not affect.
 func (d *draft) clone() *draft {
 	cloned := *d
-	cloned.writes = slices.Clone(d.writes)
+	cloned.writes, cloned.padding = slices.Clone(d.writes), slices.Clone(d.padding)
 	return &cloned
 }
 
@@ -136,6 +138,9 @@ func (d *draft) addWrite(start, end uint64, written source, isAppend bool) {
 	d.kind = d.getKindAfterWrite(start, isAppend)
 	d.writes.SetRange(model.Range[source]{Start: start, End: end, Value: written}, nil)
 	d.size = max(d.size, end)
+	if len(d.padding) > 0 {
+		d.padding.SetRange(model.Range[bool]{Start: start, End: end}, nil)
+	}
 }
 
 // addWritesOf repeats the writes of other. Its O_APPEND writes move to the end of d.

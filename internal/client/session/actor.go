@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -138,10 +139,10 @@ func (s *Session) listGuardFiles(h *openHandle) (files []model.InodeID) {
 		return nil
 	}
 	if s.config.SharesOpens {
-		return s.listLockedFiles(h.listAuthors(), h.inode)
+		return h.listLockedFiles(h.listAuthors())
 	}
 	for index, writer := range h.listAuthors() {
-		locked := s.listLockedFiles(s.listLineage(writer), h.inode)
+		locked := h.listLockedFiles(s.listLineage(writer))
 		locked = append(locked, s.listOrphanedLockFiles(writer, h.inode)...)
 		isIncomplete := slices.Contains(files, model.UnlistedGuard) || slices.Contains(locked, model.UnlistedGuard)
 		if index == 0 {
@@ -178,19 +179,39 @@ func (s *Session) listOrphanedLockFiles(id ActorID, except *inode) (files []mode
 	return files
 }
 
-// listLockedFiles returns the files other than except that actors have locked exclusively. model.UnlistedGuard stands
-// for those after the first model.MaxGuardCount.
-func (s *Session) listLockedFiles(actors []ActorID, except *inode) (files []model.InodeID) {
-	for _, id := range actors {
-		for held := range cmp.Or(s.actors[id], &actor{}).holders {
-			switch {
-			case held.inode == except || !held.isExclusive() || slices.Contains(files, held.inode.Ref.Inode):
-			case len(files) == model.MaxGuardCount:
-				return append(files, model.UnlistedGuard)
-			default:
-				files = append(files, held.inode.Ref.Inode)
-			}
+// listLockedFiles returns the files other than that of h that actors have locked exclusively. model.UnlistedGuard
+// stands for those after the first model.MaxGuardCount.
+func (h *openHandle) listLockedFiles(actors []ActorID) (files []model.InodeID) {
+	for held := range h.listHolders(actors) {
+		switch {
+		case held.inode == h.inode || !held.isExclusive() || slices.Contains(files, held.inode.Ref.Inode):
+		case len(files) == model.MaxGuardCount:
+			return append(files, model.UnlistedGuard)
+		default:
+			files = append(files, held.inode.Ref.Inode)
 		}
 	}
 	return files
+}
+
+// listHolders yields the holders of actors, with repetitions. The newest locks of the task that has last used h under
+// one come first, because they are the most likely to guard it.
+func (h *openHandle) listHolders(actors []ActorID) iter.Seq[*holder] {
+	s := h.session
+	return func(yield func(*holder) bool) {
+		if user := s.tasks[h.lockedTask]; user != nil {
+			for _, granted := range slices.Backward(user.grants[max(0, len(user.grants)-model.MaxGuardCount):]) {
+				if slices.Contains(actors, granted.holder.claim.Locker) && !yield(granted.holder) {
+					return
+				}
+			}
+		}
+		for _, id := range actors {
+			for held := range cmp.Or(s.actors[id], &actor{}).holders {
+				if !yield(held) {
+					return
+				}
+			}
+		}
+	}
 }

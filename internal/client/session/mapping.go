@@ -134,8 +134,9 @@ func (h *openHandle) applyStores(stores *writeBack, changed []run) error {
 		}
 		h.LoseCertainRace(false) // The unchanged bytes of the pages must come from the content that results.
 		written, content := h.listWrittenRuns(changed, stores), stores.pages
+		var padding model.Ranges[bool]
 		if !slices.Equal(written, changed) && h.copyContent(stores.previous, stores.offset) == nil {
-			content = stores.previous
+			content, padding = stores.previous, h.listPadding(stores, changed)
 			for _, stored := range changed {
 				copy(content[stored.start:], stores.pages[stored.start:stored.end])
 			}
@@ -145,9 +146,33 @@ func (h *openHandle) applyStores(stores *writeBack, changed []run) error {
 		for _, part := range written {
 			h.bufferBytes(content[part.start:part.end], stores.offset+uint64(part.start))
 		}
+		h.MarkPadding(padding)
 		h.writing.hasStores = true
 		return h.compactWrites()
 	})
+}
+
+// listPadding returns the bytes of stores that neither changed nor an earlier write has replaced, if h can merge.
+func (h *openHandle) listPadding(stores *writeBack, changed []run) model.Ranges[bool] {
+	if len(changed) == 0 || len(changed) > maxChangedRunCount || !h.isUnderLock() {
+		return nil
+	}
+	offset := stores.offset
+	padding := h.ListUnchangedRanges(offset, offset+uint64(len(stores.pages)))
+	for _, stored := range changed {
+		padding.SetRange(model.Range[bool]{Start: offset + uint64(stored.start), End: offset + uint64(stored.end)}, nil)
+	}
+	return padding
+}
+
+// withdrawSiblingPadding precedes a write call through h. The result of listWrittenRuns must not depend on whether a page
+// was written back before that.
+func (h *openHandle) withdrawSiblingPadding() {
+	for _, other := range h.inode.writers {
+		if other != h && other.opener == h.opener && !other.turn.isTaken {
+			other.WithdrawPadding()
+		}
+	}
 }
 
 // listWrittenRuns returns the runs of stores that count as written, which cover changed.

@@ -107,6 +107,7 @@ func (f *File) WriteAt(caller Caller, data []byte, offset uint64) error {
 	h := f.handle
 	return h.change(caller, span{offset, uint64(len(data))}, func() error {
 		h.checkUnreadBytes(offset, offset+uint64(len(data)))
+		h.withdrawSiblingPadding()
 		h.bufferBytes(data, offset)
 		return h.compactWrites()
 	})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,6 +29,10 @@ func (t Thread) MayMount() bool { return t.hasCapability(unix.CAP_SYS_ADMIN) }
 func (t Thread) hasCapability(capability int) bool {
 	return parseMask(t.readFile("status"), "CapEff")&(1<<capability) != 0
 }
+
+// MayTraceCallers is false if Yama, or the lack of CAP_SYS_PTRACE beside root's other capabilities, hides the calls
+// of the usual programs of this user.
+var MayTraceCallers = sync.OnceValue(func() bool { return mayTrace && (os.Geteuid() != 0 || CheckTracing() == nil) })
 
 // CheckTracing fails unless this process may inspect the processes of other users.
 func CheckTracing() error {

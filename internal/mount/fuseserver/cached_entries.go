@@ -84,9 +84,11 @@ func (s *server) grantEntryTimeout(directory *node, remaining time.Duration, thr
 	return remaining
 }
 
-// cachesEntries is false if each component of a path needs a check of the bucket, or of a squashed caller.
+// cachesEntries is false if each component of a path needs a check of the bucket or of a squashed caller, and if
+// refusesWalk could not identify the calls.
 func (s *server) cachesEntries() bool {
-	return !s.remote.IsStrict() && !s.isRootSquashed && s.device.HasCapability(fuse.CAP_HAS_EXPIRE_ONLY)
+	return !s.remote.IsStrict() && !s.isRootSquashed && s.device.HasCapability(fuse.CAP_HAS_EXPIRE_ONLY) &&
+		caller.MayTraceCallers()
 }
 
 // expireEntry returns once the kernel looks directory up again. It requires s.mutex, and releases it meanwhile.

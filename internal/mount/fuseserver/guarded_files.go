@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
 )
@@ -11,8 +13,8 @@ import (
 // A lock can guard other files than its own. The session advances those at their next use and saves them at the
 // unlock, but the kernel serves a mapped page without a request, and keeps the stores to it.
 
-// maxExtendedMappingCount bounds the requests that one lock adds for the writable mappings of its process.
-const maxExtendedMappingCount = 32
+// maxParallelExtensionCount bounds the running requests of one lock for the writable mappings of its process.
+const maxParallelExtensionCount = 64
 
 // dropGuardedPages drops the pages of each writable node that a lock of thread can guard. Its stores then belong to the
 // next save, and its next access is a request.
@@ -54,22 +56,41 @@ func (s *server) refreshGuardedFiles(locker session.Caller, locked *node) {
 		}
 		s.announceContent(target, caller.Thread(locker.Task), (*node).lacksAdvance)
 	}
-	if mappers := s.mappers[locker.Actor]; !s.config.SharesOpens && len(mappers) <= maxExtendedMappingCount {
-		for _, mapped := range slices.Collect(maps.Keys(mappers)) {
-			if mapped.node.siblings != locked.siblings && mapped.isDirect {
-				s.extendMapping(mapped, locker)
-			}
-		}
+	if !s.config.SharesOpens {
+		s.extendMappings(locker, locked)
 	}
 }
 
-// extendMapping gives the kernel the size that the first use of mapped by locker will have. A fault beyond the
-// kernel's size raises SIGBUS without a request. The handle stays, since the lock may not guard it, and a read beyond
-// its end lowers that size again. It requires s.mutex, and releases it meanwhile.
-func (s *server) extendMapping(mapped *description, locker session.Caller) {
+// extendMappings gives the kernel the size that each writable mapping of locker, other than of the file of locked, will
+// have at its first use. A fault beyond the kernel's size raises SIGBUS without a request. The handles stay, since the
+// lock may not guard them, and a read beyond their end lowers that size again. It requires s.mutex, and releases it
+// meanwhile.
+func (s *server) extendMappings(locker session.Caller, locked *node) {
+	var mappers []*description
+	for mapped := range s.mappers[locker.Actor] {
+		if mapped.node.siblings != locked.siblings && mapped.isDirect {
+			mappers = append(mappers, mapped)
+		}
+	}
+	if len(mappers) == 0 {
+		return
+	}
 	s.mutex.Unlock()
-	size := mapped.file.FetchSizeAfterLock(locker)
+	defer s.mutex.Lock()
+	var extensions errgroup.Group
+	extensions.SetLimit(maxParallelExtensionCount)
+	for _, mapped := range mappers {
+		extensions.Go(func() error {
+			s.extendMapping(mapped, mapped.file.FetchSizeAfterLock(locker))
+			return nil
+		})
+	}
+	_ = extensions.Wait()
+}
+
+func (s *server) extendMapping(mapped *description, size uint64) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if target := mapped.node; target.isShowingFile(mapped.file) && size > target.kernel.size.lower {
 		target.kernel.size.includeSize(size)
 		s.markChanged(target)

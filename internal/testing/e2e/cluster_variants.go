@@ -142,13 +142,16 @@ func (f *Fixture) StartSuccessorCluster() *devcluster.Cluster {
 }
 
 // StartClusterWithoutTracing starts mounts that may not inspect their callers, which have a capability that they lack.
-func StartClusterWithoutTracing(t *testing.T) *Fixture {
+func StartClusterWithoutTracing(t *testing.T) *Fixture { return StartDistantClusterWithoutTracing(t, 0) }
+
+// StartDistantClusterWithoutTracing is StartClusterWithoutTracing with roundTrip between the mounts and the gateway.
+func StartDistantClusterWithoutTracing(t *testing.T, roundTrip time.Duration) *Fixture {
 	SkipUnlessRoot(t)
 	wrapper := filepath.Join(t.TempDir(), "duplexfs")
 	script := "#!/bin/sh\nexec setpriv --bounding-set=-sys_ptrace " + devclustertest.BuildBinary(t) + ` "$@"`
 	// A fork of this process would keep the file busy.
 	require.NoError(t, exec.Command("sh", "-c", `printf %s "$1" > "$0" && chmod +x "$0"`, wrapper, script).Run())
 	return StartPrivateCluster(t, devcluster.Config{
-		Gateways: 1, Stores: 1, Binary: wrapper, MountArgs: []string{"--allow-other=false"},
+		Gateways: 1, Stores: 1, Binary: wrapper, MountArgs: []string{"--allow-other=false"}, RoundTrip: roundTrip,
 	})
 }
