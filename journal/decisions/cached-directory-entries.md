@@ -48,7 +48,8 @@ Without `default_permissions`, `fuse_permission` in `fs/fuse/dir.c` passes every
 
 The second guard needs the caller's system call. Without it, the old path outlived another host's rename that had beaten
 this host's own, in 2 of 2 runs of `TestOldPathOfAnUntraceableCallerEndsWithTheRenameThatBeatsThisHostsOwn`. So a mount
-that may not trace its callers now caches no entry, and gives up the gain above.
+that may not trace its callers now caches no entry, and gives up the gain above. The guard also knew only some calls with a
+path, so `chmod` and others passed the old name. The test of that race now makes eight kinds of call.
 
 The guard does not see an open of the directory itself with `O_PATH`, or a call that the mount cannot identify. Those can
 pass the old name for up to 1 s, during this host's own rename or after a thread has not run for 20 ms between a reply and

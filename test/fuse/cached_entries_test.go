@@ -94,13 +94,18 @@ run_threads(lambda: rename_repeatedly(local, "a"), lambda: rename_repeatedly(rem
 require_equal([read_file(local + name + "/inner/file") for name in ("a50", "b50")], [b"content"] * 2)`)
 }
 
+// racingDirectoryRenames requires that use_path fails for the old path of a directory.
 const racingDirectoryRenames = cachedDirectories + `
 def rename_directory(directory, name, suffix):
     try:
         os.rename(directory + name, directory + name + suffix)
     except FileNotFoundError:
         return
-    require_equal(os.path.exists(local + name + "/inner/file"), False)
+    try:
+        use_path(local + name + "/inner/file")
+    except FileNotFoundError:
+        return
+    raise AssertionError(f"{name} exists, expected ENOENT")
 
 for index in range(10):
     name = f"claim{index}"
@@ -111,11 +116,20 @@ for index in range(10):
     delayed.join()`
 
 func TestOldPathEndsWithTheRenameThatBeatsThisHostsOwn(t *testing.T) {
-	e2e.StartDistantCluster(t).RunPython(racingDirectoryRenames)
+	f := e2e.StartDistantCluster(t)
+	for index, call := range []string{
+		"os.stat(path)", "os.chmod(path, 0o600)", "os.chown(path, -1, -1)", "os.utime(path)", "os.truncate(path, 0)",
+		"os.listxattr(path)", "os.statvfs(path)", `os.symlink("file", path + "-link")`,
+	} {
+		f.RunPython(fmt.Sprintf(`
+local, remote = (f"{directory}%d/" for directory in (local, remote))
+os.mkdir(local)
+use_path = lambda path: %s`, index, call) + racingDirectoryRenames)
+	}
 }
 
 func TestOldPathOfAnUntraceableCallerEndsWithTheRenameThatBeatsThisHostsOwn(t *testing.T) {
-	e2e.StartDistantClusterWithoutTracing(t, 2*time.Millisecond).RunPython(racingDirectoryRenames)
+	e2e.StartDistantClusterWithoutTracing(t, 2*time.Millisecond).RunPython("use_path = os.stat" + racingDirectoryRenames)
 }
 
 func TestKernelLooksUpADirectoryOnlyOncePerLease(t *testing.T) {

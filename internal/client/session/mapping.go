@@ -165,8 +165,8 @@ func (h *openHandle) listPadding(stores *writeBack, changed []run) model.Ranges[
 	return padding
 }
 
-// withdrawSiblingPadding precedes a write call through h. The result of listWrittenRuns must not depend on whether a page
-// was written back before that.
+// withdrawSiblingPadding precedes a write call through h. The result of listWrittenRuns must not depend on whether a
+// page was written back before that.
 func (h *openHandle) withdrawSiblingPadding() {
 	for _, other := range h.inode.writers {
 		if other != h && other.opener == h.opener && !other.turn.isTaken {

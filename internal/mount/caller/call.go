@@ -25,16 +25,21 @@ const (
 
 // Only amd64 has these calls.
 const (
-	legacyOpen    = 2
-	legacyStat    = 4
-	legacyLstat   = 6
-	legacyAccess  = 21
-	legacyRename  = 82
-	legacyMkdir   = 83
-	legacyLink    = 86
-	legacyUnlink  = 87
-	legacySymlink = 88
-	legacyMknod   = 133
+	legacyOpen     = 2
+	legacyStat     = 4
+	legacyLstat    = 6
+	legacyAccess   = 21
+	legacyRename   = 82
+	legacyMkdir    = 83
+	legacyRmdir    = 84
+	legacyCreat    = 85
+	legacyLink     = 86
+	legacyUnlink   = 87
+	legacySymlink  = 88
+	legacyReadlink = 89
+	legacyChmod    = 90
+	legacyChown    = 92
+	legacyMknod    = 133
 )
 
 // mayTrace is false if Yama would refuse, and log, each inspection by a mount that is not root.
@@ -165,9 +170,17 @@ func (c *Call) ResolvesPath() bool {
 	case unix.SYS_STATX:
 		return c.arguments[2]&unix.AT_EMPTY_PATH == 0
 	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR, unix.SYS_EXECVE,
-		unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_READLINKAT:
+		unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_READLINKAT,
+		unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_TRUNCATE, unix.SYS_STATFS,
+		unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT, unix.SYS_GETXATTR, unix.SYS_LGETXATTR,
+		unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR:
 		return true
-	case legacyOpen, legacyStat, legacyLstat, legacyAccess, legacyRename, legacyMkdir, legacyUnlink:
+	case unix.SYS_UTIMENSAT:
+		return c.arguments[1] != 0
+	}
+	switch c.number { // removexattr, lchown and mknod have the numbers of i386 calls with a descriptor.
+	case legacyOpen, legacyStat, legacyLstat, legacyAccess, legacyRename, legacyMkdir, legacyUnlink, legacyRmdir,
+		legacyCreat, legacyLink, legacySymlink, legacyReadlink, legacyChmod, legacyChown:
 		return runtime.GOARCH == "amd64"
 	}
 	return false

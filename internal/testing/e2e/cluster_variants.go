@@ -142,7 +142,9 @@ func (f *Fixture) StartSuccessorCluster() *devcluster.Cluster {
 }
 
 // StartClusterWithoutTracing starts mounts that may not inspect their callers, which have a capability that they lack.
-func StartClusterWithoutTracing(t *testing.T) *Fixture { return StartDistantClusterWithoutTracing(t, 0) }
+func StartClusterWithoutTracing(t *testing.T) *Fixture {
+	return StartDistantClusterWithoutTracing(t, 0)
+}
 
 // StartDistantClusterWithoutTracing is StartClusterWithoutTracing with roundTrip between the mounts and the gateway.
 func StartDistantClusterWithoutTracing(t *testing.T, roundTrip time.Duration) *Fixture {
