@@ -55,3 +55,24 @@ func (a Attributes) getGrantedMode(next Attributes) uint32 {
 	}
 	return owner<<6 | group<<3 | other
 }
+
+// Intersect returns permissions that expose neither a nor other: one of the two if possible. Otherwise root replaces an
+// owner or a group in which they differ.
+func (a Attributes) Intersect(other Attributes) Attributes {
+	switch {
+	case !other.IsExposedBy(a):
+		return a.GetPermissions()
+	case !a.IsExposedBy(other):
+		return other.GetPermissions()
+	}
+	common := a.GetPermissions()
+	if a.UID != other.UID {
+		common.UID = 0
+	}
+	if a.GID != other.GID {
+		common.GID = 0
+	}
+	common.RestrictMode(a)
+	common.RestrictMode(other)
+	return common
+}

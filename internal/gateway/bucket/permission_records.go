@@ -65,7 +65,7 @@ func (c *Client) PutPermissionRecord(
 
 // canHaveUnknownRecord sends no request for a version that is newer than the cluster's state, and for older ones a
 // single listing if the bucket has no record at all.
-func (c *Client) canHaveUnknownRecord(ctx context.Context, object *Object) (bool, error) {
+func (c *Client) canHaveUnknownRecord(ctx context.Context, writeTime time.Time) (bool, error) {
 	records := &c.records
 	if ctx.Value(forcesRecordsKey{}) != nil {
 		return true, nil
@@ -75,7 +75,7 @@ func (c *Client) canHaveUnknownRecord(ctx context.Context, object *Object) (bool
 	}
 	stateTime, now := records.getStateTime(), clock.Now()
 	switch {
-	case c.GetTime().Sub(object.LastModified)+recordAgeMargin < now-stateTime:
+	case c.GetTime().Sub(writeTime)+recordAgeMargin < now-stateTime:
 		return false, nil
 	case records.hasAny.Load():
 		return true, nil
@@ -105,7 +105,7 @@ func (c *Client) addPermissionRecord(ctx context.Context, object *Object) error 
 	if missing == 0 {
 		return nil
 	}
-	canHaveRecord, err := c.canHaveUnknownRecord(ctx, object)
+	canHaveRecord, err := c.canHaveUnknownRecord(ctx, object.LastModified)
 	if err != nil || !canHaveRecord {
 		return err
 	}

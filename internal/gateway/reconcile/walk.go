@@ -21,7 +21,7 @@ const (
 	largeEntryLimit = 4096
 	// minLargeMoveCount is the number of queued moves from which a shard shares its copies with other gateways.
 	minLargeMoveCount = 2048
-	// markerTimeout exceeds the usual export of a marker, so that the copies which wait for one need no retry.
+	// markerTimeout exceeds the usual export of a marker, so that the exports which wait for one need no retry.
 	markerTimeout = 500 * time.Millisecond
 )
 

@@ -136,6 +136,25 @@ func (e *Engine) setImportAttributes(ctx context.Context, request *keytable.Impo
 	return err
 }
 
+// describeMarker completes request, the import of object, with what only the import of a marker needs.
+func (e *Engine) describeMarker(ctx context.Context, request *keytable.Import, object *bucket.Object) error {
+	switch {
+	case !isMarker(object) || request.IsUnreadable:
+		return nil
+	case request.Mode == keytable.ImportShadowed:
+		return e.describeShadowedMarker(ctx, request, object)
+	case request.Mode.IsRecovery():
+		return nil
+	}
+	metadata := &namespace.Metadata{Attributes: request.Attributes, Missing: request.Missing}
+	err := e.applyFormerRecord(ctx, object.Key, metadata)
+	if metadata.HasDirectoryRecord {
+		request.Attributes, request.Missing, request.HasDirectoryRecord = metadata.Attributes, metadata.Missing, true
+		request.NeedsMetadata, request.Skipped = false, nil
+	}
+	return err
+}
+
 // makeMetadata returns what completes entry. object stores its attributes, or is nil.
 func (d Defaults) makeMetadata(entry *bucketsync.EntrySummary, object *bucket.Object) namespace.Metadata {
 	metadata := namespace.Metadata{
@@ -174,21 +193,15 @@ func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySumm
 			*metadata, err = e.describeUnverified(ctx, &entries[index], objects[index])
 			return err
 		}
-		*metadata = defaults.makeMetadata(&entries[index], objects[index])
-		needsDefaults := metadata.Missing&protocol.SetPermissions != 0 && !entries[index].Sync.KeepsPermissions
-		metadata.IsUnreadable = objects[index] != nil && objects[index].Refusal != nil || needsDefaults && !isFinal
-		if objects[index] == nil || metadata.IsUnreadable {
-			return nil
+		*metadata, err = e.describeEntry(ctx, &entries[index], objects[index], defaults, isFinal)
+		if err != nil || metadata.IsUnreadable || entries[index].Stat.Kind != model.KindDirectory || e.Permissions == nil {
+			return err
 		}
-		metadata.Writer = e.identifyImportWriter(ctx, &entries[index].Sync, objects[index])
-		if isPlainMarker := needsDefaults && isMarker(objects[index]); !isPlainMarker && !entries[index].Sync.HasUnreadPredecessor {
-			return nil
+		subdirectory, err := e.getDirectory(ctx, entries[index].Stat.Inode)
+		if err != nil {
+			return IgnoreStale(err)
 		}
-		err = e.inheritUnreadPermissions(ctx, metadata, &entries[index].Sync, &objects[index].ObjectRef)
-		if err == nil {
-			e.storeUnreadPermissions(ctx, metadata, objects[index], defaults)
-		}
-		return err
+		return e.applyFormerRecord(ctx, subdirectory.Prefix, metadata)
 	})
 	hasNews := false
 	for index := range entries {
@@ -198,4 +211,25 @@ func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySumm
 		_, err = bucketsync.SetMetadata.Call(ctx, e.Caller, directory.Home(), batch)
 	}
 	return err
+}
+
+// describeEntry is makeMetadata, with the writer of object and the permissions of its older versions.
+func (e *Engine) describeEntry(
+	ctx context.Context, entry *bucketsync.EntrySummary, object *bucket.Object, defaults Defaults, isFinal bool,
+) (namespace.Metadata, error) {
+	metadata := defaults.makeMetadata(entry, object)
+	needsDefaults := metadata.Missing&protocol.SetPermissions != 0 && !entry.Sync.KeepsPermissions
+	metadata.IsUnreadable = object != nil && object.Refusal != nil || needsDefaults && !isFinal
+	if object == nil || metadata.IsUnreadable {
+		return metadata, nil
+	}
+	metadata.Writer = e.identifyImportWriter(ctx, &entry.Sync, object)
+	if isPlainMarker := needsDefaults && isMarker(object); !isPlainMarker && !entry.Sync.HasUnreadPredecessor {
+		return metadata, nil
+	}
+	err := e.inheritUnreadPermissions(ctx, &metadata, &entry.Sync, &object.ObjectRef)
+	if err == nil {
+		e.storeUnreadPermissions(ctx, &metadata, object, defaults)
+	}
+	return metadata, err
 }

@@ -212,7 +212,11 @@ func (b *modelBucket) Upload(_ context.Context, upload *content.Upload) (model.O
 		}
 		etag = trimPartCount(etag) + "-1"
 	}
-	object, err := b.writeConditionally("PUT", upload.Key, upload.Condition, token, etag, upload.UserMetadata, startCount)
+	metadata := upload.UserMetadata
+	if b.world.hasPermissions {
+		metadata = b.world.permissions.buildMetadata(upload)
+	}
+	object, err := b.writeConditionally("PUT", upload.Key, upload.Condition, token, etag, metadata, startCount)
 	if err == nil {
 		b.answeredUploads = append(b.answeredUploads, object)
 	}
@@ -262,9 +266,13 @@ func (b *modelBucket) writeConditionally(
 			(original == current || original.exportTime == 0) {
 			version.exportTime = original.exportTime
 		}
+		b.world.permissions.checkSecrets(isLate)
 		return nil
 	}
 	err := b.serveRequest(name, func() error {
+		if key == b.world.failingKey && b.world.now < b.world.failureEndTime {
+			return errThrottled
+		}
 		applyLater := func() { b.world.logStep("delayed %s of %s: %v", name, key, apply()) }
 		switch b.world.chooser.chooseFault(writeFaultCount, false) {
 		case 1:

@@ -62,7 +62,7 @@ type Engine struct {
 	// Term is the one that Caller is bound to, or 0. TermStart is a time of Clock after its beginning.
 	Term      uint64
 	TermStart time.Duration
-	// Permissions is nil in a simulation.
+	// Permissions is nil in a simulation without permissions. It needs LookupName.
 	Permissions PermissionStore
 	// LookupName, if not nil, finds the directories whose permissions replace Defaults.
 	LookupName NameLookup
@@ -71,7 +71,7 @@ type Engine struct {
 	ApplyTransition func(context.Context, keytable.Transition) (bool, error)
 	// ReadMovedSource runs ReadMovedSources for one key, possibly in a batch.
 	ReadMovedSource func(ctx context.Context, key string) (*namespace.ExportSource, error)
-	// MarkerTimeout is how long the copy of a move holds its worker for a private marker, before it fails.
+	// MarkerTimeout is how long an export holds its worker for a pending marker, before it fails.
 	MarkerTimeout time.Duration
 	// AdmitWrite, if not nil, precedes the intent of each write. size is 0 for a delete. ExportKey
 	// returns its error, and the key stays marked.
@@ -122,8 +122,7 @@ type Key struct {
 	refusedNonce uint64
 	// auditDeadline, if not 0, is when audits stop waiting for metadata that the store withholds.
 	auditDeadline time.Duration
-	// leavingKey is the last key for which the delete of this marker has waited. It spares a retry its requests.
-	leavingKey string
+	marker        markerExport
 }
 
 // ErrWritePending means that the key waits for the outcome of a write, so nothing else may happen to it.

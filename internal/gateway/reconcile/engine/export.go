@@ -50,6 +50,13 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 	if keymap.IsRetainedKey(key.Name) {
 		return e.exportRetainedCopy(ctx, key.Name)
 	}
+	if e.isGuardedMarker(key.Name) {
+		return e.exportMarker(ctx, key)
+	}
+	return e.exportEntry(ctx, key)
+}
+
+func (e *Engine) exportEntry(ctx context.Context, key *Key) error {
 	return e.repeatWhileStale(ctx, func() error {
 		state, err := e.readSettledState(ctx, key)
 		if err != nil || state.Record.Mark == nil {
@@ -64,12 +71,7 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		if err := e.removeReleasedPointers(ctx, state); err != nil {
 			return err
 		}
-		var source *namespace.ExportSource
-		if state.Record.Mark.Class == keytable.ClassMove {
-			source, err = e.readSourceOfMove(ctx, state)
-		} else {
-			source, err = e.readSource(ctx, key.Name, state.Record.Mark.Directory)
-		}
+		source, err := e.readWritableSource(ctx, state)
 		if err != nil {
 			return err
 		}
@@ -85,12 +87,12 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 			return err
 		}
 		if !needsWrite(state, source) {
-			return e.advanceRecord(ctx, state, keytable.Transition{ClearMark: state.Record.Mark.Count})
+			return e.clearMark(ctx, state)
 		}
 		if state.Record.HasRecentWrite && e.Clock.Now() < key.SettleTime {
 			return ErrWritePending
 		}
-		err = e.checkMarkerDelete(ctx, state, source)
+		err = e.checkMarkerWrite(ctx, state, source)
 		if err != nil {
 			return err
 		}
@@ -117,6 +119,9 @@ func (e *Engine) ExportKey(ctx context.Context, key *Key) error {
 		}
 		if status.Is(err, status.DataLoss) {
 			return e.salvageSource(ctx, key.Name, source, err)
+		}
+		if err == nil && state.Record.Mark.MayHaveDirectoryRecord {
+			return errChanged // The mark remains until the next attempt has removed that record.
 		}
 		return err
 	})

@@ -184,6 +184,10 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 		if err := e.addSkippedPermissions(ctx, request, object, state); err != nil {
 			return err
 		}
+		err = e.describeMarker(ctx, request, object)
+		if err != nil {
+			return err
+		}
 		if !state.Record.Base.Exists() && !request.Mode.IsRecovery() {
 			request.Writer = e.identifyWriter(ctx, object)
 		}

@@ -19,6 +19,9 @@ import (
 // PermissionStore is implemented by bucket.Client.
 type PermissionStore interface {
 	PutPermissionRecord(context.Context, *model.ObjectRef, model.Kind, model.Attributes) error
+	PutDirectoryRecord(ctx context.Context, prefix string, permissions model.Attributes) error
+	FindDirectoryRecord(ctx context.Context, prefix string) (*model.Attributes, error)
+	RemoveDirectoryRecord(ctx context.Context, prefix string) error
 }
 
 // getStoredPermissions returns the StoredPermissions of request, which has only the attributes of object and of its

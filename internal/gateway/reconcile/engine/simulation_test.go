@@ -42,6 +42,10 @@ type scenario struct {
 	usersFirst     bool
 	// lateWritePercent is the share of bucket writes that a random schedule makes late, beside its other faults.
 	lateWritePercent int
+	// secretPrefix, if not empty, has the objects of the setup that no new cluster may expose.
+	secretPrefix string
+	// expectsMarks means that program changes no permissions on the file side.
+	expectsMarks bool
 	settings
 }
 
@@ -53,8 +57,15 @@ func checkScenario(s scenario, newChooser func() chooser) error {
 		w.bucket.uploadKeys = listUploadKeys(s.program)
 		w.runSetup(s.setup...)
 		w.chooser, w.usersFirst, w.isTracing = newChooser(), s.usersFirst, isTracing
+		if w.failureEndTime = w.now + failureDuration; s.secretPrefix != "" {
+			w.permissions.protectPrefix(s.secretPrefix)
+		}
 		w.runUntilIdle(s.program...)
-		if w.checkConvergence(); w.violation == nil && !isTracing {
+		w.checkConvergence()
+		if s.hasPermissions && w.violation == nil {
+			w.permissions.checkDirectories(s.expectsMarks)
+		}
+		if w.violation == nil && !isTracing {
 			break
 		} else if isTracing {
 			return fmt.Errorf("%s\nsetup %q, program %q: %w", strings.Join(w.trace[:min(len(w.trace), 600)], "\n"), s.setup, s.program, w.violation)

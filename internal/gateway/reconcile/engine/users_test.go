@@ -74,6 +74,9 @@ func (w *world) runObjectOperation(verb, source, key string) {
 	var etag string
 	var metadata map[string]string
 	switch original := b.findVersion(source, ""); {
+	case verb == "MARK" || verb == "HIDE":
+		w.permissions.putMarker(verb, key)
+		return
 	case verb == "STEP":
 		b.clockOffset += time.Hour
 		return
@@ -152,7 +155,11 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 	case "reclaim":
 		return m.reclaimRecords()
 	case "mkdir":
-		_, err = runMutation(m, namespace.Create, namespace.CreateCommand{Request: protocol.CreateRequest{ID: m.newID(), Location: location, Kind: model.KindDirectory}})
+		request := protocol.CreateRequest{ID: m.newID(), Location: location, Kind: model.KindDirectory}
+		request.Attributes = m.engine.Defaults.Directory
+		_, err = runMutation(m, namespace.Create, namespace.CreateCommand{Request: request})
+	case "hide", "close", "open", "touch":
+		return m.runPermissionOperation(verb, location, file)
 	}
 	if file == nil {
 		return err
@@ -262,6 +269,9 @@ func (m mount) saveFile(location model.Location, base *model.Snapshot, unlock *m
 	isNew := base == nil
 	if isNew {
 		request := protocol.CreateRequest{ID: m.newID(), Location: location, Kind: model.KindFile, Exclusive: true}
+		if m.hasPermissions {
+			request.Attributes = publicDefaults.File
+		}
 		created, err := runMutation(m, namespace.Create, namespace.CreateCommand{Request: request})
 		if err != nil {
 			return err
@@ -274,6 +284,9 @@ func (m mount) saveFile(location model.Location, base *model.Snapshot, unlock *m
 	token := m.oracle.newToken("")
 	size := uint64(len(token))
 	m.oracle.saveTimes[token] = m.now
+	if m.permissions.secretTokens[m.bucket.readToken(base.Extents)] {
+		m.permissions.secretTokens[token] = true
+	}
 	if isNew {
 		m.oracle.creations[token] = m.bucket.versionCount
 	}

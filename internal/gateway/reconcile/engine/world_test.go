@@ -84,7 +84,10 @@ type world struct {
 	hasWalks       bool
 	hasEmptyChecks bool
 	pointers       pointerSet
+	permissions    *modelPermissions
 	needsScan      bool
+	// failureEndTime is when settings.failingKey accepts writes again.
+	failureEndTime time.Duration
 
 	// evictor is nil unless rows are evicted between the steps.
 	evictor *evictor
@@ -101,6 +104,8 @@ type actor struct {
 	yield          func(struct{}) bool
 	blockedVersion int
 	isUser         bool
+	// isDeposed is set for the worker of a key, and reports whether its term has ended.
+	isDeposed func() bool
 }
 
 // leader is the volatile state of one term of one shard.
@@ -129,6 +134,10 @@ type settings struct {
 	raceWindow   engine.RaceWindow
 	// exportsInParts makes the export of each file a multipart upload.
 	exportsInParts bool
+	// hasPermissions makes objects state permissions, and keys inherit them. See permissions_test.go.
+	hasPermissions bool
+	// failingKey, if not empty, refuses the gateway's writes for failureDuration.
+	failingKey string
 }
 
 func newWorld(settings settings) *world {
@@ -137,8 +146,12 @@ func newWorld(settings settings) *world {
 		settings: settings, pointers: pointerSet{},
 	}
 	w.bucket, w.oracle, w.deleteNonces = newModelBucket(w), newOracle(w), map[uint64]bool{}
-	mustCall(w, namespace.CreateRoot.Operation, model.RootDirectory.Home(),
-		&namespace.RootSettings{KeyLimit: keymap.MaxKeyBytes})
+	w.permissions = newModelPermissions(w)
+	root := &namespace.RootSettings{KeyLimit: keymap.MaxKeyBytes}
+	if w.hasPermissions {
+		root.Attributes = publicDefaults.Directory
+	}
+	mustCall(w, namespace.CreateRoot.Operation, model.RootDirectory.Home(), root)
 	w.requestID.Epoch = mustCall(w, namespace.AcquireLease.Operation, 1, &namespace.LeaseRecord{Host: hostName}).Epoch
 	for shard := range listShards() {
 		mustCall(w, namespace.StartRounds.Operation, shard, &wire.Empty{})
@@ -234,9 +247,17 @@ func (w *world) Resolve(_ context.Context, prefix string) (directory model.Inode
 	return directory, depth, err
 }
 
-// Now and Sleep implement engine.Clock.
-func (w *world) Now() time.Duration                       { return w.now }
-func (*world) Sleep(context.Context, time.Duration) error { return nil }
+// Now implements engine.Clock.
+func (w *world) Now() time.Duration { return w.now }
+
+// Sleep implements engine.Clock. It takes time only with hasPermissions, whose procedures poll until a deadline.
+func (w *world) Sleep(_ context.Context, duration time.Duration) error {
+	if w.hasPermissions {
+		w.now += 10 * duration
+		w.simulator.Time += int64(10 * duration)
+	}
+	return nil
+}
 
 func (w *world) newEngine(c caller) *engine.Engine {
 	e := &engine.Engine{
@@ -263,6 +284,10 @@ func (w *world) newEngine(c caller) *engine.Engine {
 		},
 	}
 	e.RecordHandled = w.recordHandledVersions
+	if w.hasPermissions {
+		e.Permissions, e.LookupName, e.Defaults = w.permissions, w.lookupName, publicDefaults
+		e.QueueImport, e.MarkerTimeout = func(engine.KeyHints) {}, 200*time.Millisecond
+	}
 	if w.hasUsedNames {
 		e.UsedNames = &modelUsedNames{world: w, versionNumbers: map[string]int{}}
 	}
@@ -351,6 +376,7 @@ func (w *world) startWorker(leader *leader, t *task, isExport bool) {
 		name, hints, t.hints = "import ", t.hints, engine.Hints{}
 	}
 	w.startActor(name+t.key.Name, false, func() {
+		w.running.isDeposed = func() bool { return !slices.Contains(w.leaders[:], leader) }
 		var err error
 		if isExport {
 			err = leader.engine.ExportKey(background, &t.key)

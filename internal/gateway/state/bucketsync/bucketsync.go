@@ -56,7 +56,6 @@ var (
 
 var (
 	permissionsCorrected = statemachine.NewMessage[namespace.Correction](483, "namespace.permissions_corrected")
-	markerImported       = statemachine.NewMessage[namespace.Metadata](362, "namespace.marker_imported")
 	markerListed         = statemachine.NewMessage[model.FileRef](369, "namespace.marker_listed")
 )
 
@@ -105,5 +104,5 @@ func Register(registry *statemachine.Registry) {
 	namespace.PrefixUpdated.Handle(registry, updatePrefix)
 	permissionsCorrected.Handle(registry, applyCorrection)
 	markerListed.Handle(registry, requestMarkerAttributes)
-	markerImported.Handle(registry, applyMarkerAttributes)
+	namespace.MarkerImported.Handle(registry, applyMarkerAttributes)
 }

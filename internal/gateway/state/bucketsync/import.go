@@ -37,9 +37,10 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 		if isFile {
 			recoverVersion(txn, directory, location, entry, request)
 		} else if request.Mode == keytable.ImportRestored {
-			namespace.ChangeMarker(txn, &namespace.Metadata{File: model.FileRef{Inode: directory.ID}, Attributes: request.Attributes})
-		} else if request.Mode == keytable.ImportShadowed && txn.ClusterVersion >= 4 {
-			restrictToShadowedMarker(txn, directory, request)
+			restoreMarker(txn, directory, request)
+		} else if request.Shadowed != nil {
+			marker := namespace.LoadMarker(txn, directory.ID)
+			namespace.DeliverMarker(txn, directory, marker, describeMarker(txn, directory, request))
 		}
 		return true
 	}

@@ -218,6 +218,9 @@ func setMetadata(txn *statemachine.Txn, batch *MetadataBatch) (*wire.Empty, erro
 		}
 		entry.NeedsMetadata, entry.Sync.IsUnreadable, entry.Sync.KeepsPermissions = false, false, false
 		entry.Sync.IsFromEvent = false
+		if metadata.HasDirectoryRecord {
+			namespace.SendMarkerChange(txn, entry, true)
+		}
 		namespace.PutEntry(txn, entry)
 		if entry.IsDirectory() {
 			txn.Emit(namespace.DirectoryChanged{Inode: entry.Stat.Inode})

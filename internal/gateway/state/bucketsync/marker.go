@@ -11,6 +11,7 @@ import (
 // importMarker makes no conflict copy, because a marker has no content.
 func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request *keytable.Import, exists bool) {
 	marker := namespace.GetOrCreateMarker(txn, directory.ID)
+	isUnexported := marker.Change > 0 && !marker.Sync.HasExported(request.Key, marker.Change)
 	if source := marker.Sync.Source; source != nil && source.Key != request.Key {
 		namespace.ReleaseSource(txn, marker)
 	}
@@ -24,8 +25,31 @@ func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request
 		namespace.QueueEmptyCheck(txn, directory.ID, namespace.ObjectSide)
 		return
 	}
+	metadata := describeMarker(txn, directory, request)
+	// The entry keeps the permissions that the import lacks, and the older versions of its key do not have them.
+	metadata.NeedsExport = isUnexported && request.Missing&protocol.SetPermissions != 0
 	marker.Change++
-	metadata := &namespace.Metadata{File: directory.GetRef(), Attributes: request.Attributes, Missing: request.Missing, IsUnreadable: request.IsUnreadable, Skipped: request.Skipped}
+	// A marker without permissions is copied as it is when its directory moves.
+	marker.Stat.Attributes = request.Attributes
+	marker.NeedsMetadata = request.Mode == keytable.ImportListed || request.Missing&protocol.SetPermissions != 0 || request.HasSkippedPermissions
+	marker.Sync = namespace.EntrySync{Source: request.Version.MakeRef(request.Key), Change: marker.Change, HasUnreadPredecessor: request.MayHavePredecessor}
+	namespace.PutEntry(txn, marker)
+	if request.Mode != keytable.ImportListed && (!request.NeedsMetadata || request.IsUnreadable) {
+		namespace.DeliverMarker(txn, directory, marker, metadata)
+	} else if request.Mode == keytable.ImportListed && txn.ClusterVersion >= 3 {
+		markerListed.Send(txn, directory.Location.Directory.Home(), &metadata.File)
+	}
+}
+
+// describeMarker returns the message that takes the attributes of request to the entry of directory.
+func describeMarker(
+	txn *statemachine.Txn, directory *namespace.Directory, request *keytable.Import,
+) *namespace.Metadata {
+	metadata := &namespace.Metadata{
+		File: directory.GetRef(), Attributes: request.Attributes, Missing: request.Missing,
+		IsUnreadable: request.IsUnreadable, Skipped: request.Skipped, Shadowed: request.Shadowed,
+		HasDirectoryRecord: request.HasDirectoryRecord,
+	}
 	if txn.ClusterVersion != 1 { // version 1 sent no Correction
 		metadata.WriteTime = request.WriteTime
 	}
@@ -33,35 +57,38 @@ func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request
 		age := request.StoreTime - request.WriteTime - int64(namespace.WriteTimeResolution)
 		metadata.VisibleTime = txn.Time - max(0, age)
 	}
-	// A marker without permissions is copied as it is when its directory moves.
-	marker.Stat.Attributes = request.Attributes
-	marker.NeedsMetadata = request.Mode == keytable.ImportListed || request.Missing&protocol.SetPermissions != 0 || request.HasSkippedPermissions
-	marker.Sync = namespace.EntrySync{Source: request.Version.MakeRef(request.Key), Change: marker.Change, HasUnreadPredecessor: request.MayHavePredecessor}
-	namespace.PutEntry(txn, marker)
-	if request.Mode != keytable.ImportListed && (!request.NeedsMetadata || request.IsUnreadable) {
-		markerImported.Send(txn, directory.Location.Directory.Home(), metadata)
-	} else if request.Mode == keytable.ImportListed && txn.ClusterVersion >= 3 {
-		markerListed.Send(txn, directory.Location.Directory.Home(), &metadata.File)
+	return metadata
+}
+
+// restoreMarker handles the marker of an object client that a delete of the gateway has removed unknowingly.
+func restoreMarker(txn *statemachine.Txn, directory *namespace.Directory, request *keytable.Import) {
+	metadata := describeMarker(txn, directory, request)
+	if txn.ClusterVersion >= 4 && namespace.LoadMarker(txn, directory.ID) != nil { // A program has taken the name since.
+		metadata.Shadowed = &keytable.ShadowedMarker{}
+	} else {
+		namespace.ChangeMarker(txn, &namespace.Metadata{File: directory.GetRef(), Attributes: request.Attributes})
+	}
+	if txn.ClusterVersion >= 4 {
+		namespace.DeliverMarker(txn, directory, namespace.LoadMarker(txn, directory.ID), metadata)
 	}
 }
 
-// restrictToShadowedMarker removes from directory the mode bits that the marker of request lacks. All empty markers have
-// one ETag, so the condition of an export passes over a marker that is not imported yet. Nothing orders that against a
-// chmod, so neither may open the directory.
-func restrictToShadowedMarker(txn *statemachine.Txn, directory *namespace.Directory, request *keytable.Import) {
-	marker := namespace.LoadMarker(txn, directory.ID)
-	if marker == nil || marker.NeedsMetadata || request.Missing&protocol.SetMode != 0 {
-		return
+// mergeShadowedMarker leaves in marker what entry takes from it. Nothing orders it against a change that a program has
+// made since their common base. So such an owner or group stays, and such a mode only loses bits.
+func mergeShadowedMarker(entry *namespace.Entry, marker *namespace.Metadata) {
+	current, contested := &entry.Stat.Attributes, protocol.SetPermissions
+	if base := marker.Shadowed.Base; base != nil {
+		changed := contested&^contested.SelectUnchanged(base, current) | marker.Shadowed.Changed
+		contested = 0
+		if change := entry.Sync.PermissionChange; change != nil { // Any other difference is that of an earlier merge.
+			contested = change.Mask & changed
+			change.Mask &= contested | marker.Missing
+		}
 	}
-	attributes := marker.Stat.Attributes
-	attributes.Mode &= request.Attributes.Mode | ^uint32(0o777)
-	if attributes == marker.Stat.Attributes {
-		return
+	if contested&protocol.SetMode != 0 {
+		marker.Attributes.Mode = current.Mode & (marker.Attributes.Mode | ^uint32(0o777))
 	}
-	namespace.ChangeMarker(txn, &namespace.Metadata{File: directory.GetRef(), Attributes: attributes})
-	markerImported.Send(txn, directory.Location.Directory.Home(), &namespace.Metadata{
-		File: directory.GetRef(), Attributes: attributes, Missing: ^protocol.SetMode,
-	})
+	marker.Missing |= ^protocol.SetPermissions | contested&^protocol.SetMode
 }
 
 // requestMarkerAttributes makes the next lookup of a directory read its marker, if the last one found none.
@@ -76,35 +103,52 @@ func requestMarkerAttributes(txn *statemachine.Txn, directory *model.FileRef) {
 }
 
 func applyMarkerAttributes(txn *statemachine.Txn, marker *namespace.Metadata) {
-	if entry := namespace.LoadReferencedEntry(txn, marker.File); entry != nil && entry.State == namespace.EntryLive {
-		if marker.IsUnreadable {
-			entry.Sync.KeepsPermissions = !entry.NeedsMetadata || entry.Sync.KeepsPermissions
-			markUnreadable(txn, entry)
-			return
-		}
-		endUnreadableState(entry)
-		if !entry.NeedsMetadata { // a stored time must not hide later changes of the entries
-			marker.Attributes.ModifyTime = max(marker.Attributes.ModifyTime, entry.Stat.Attributes.ModifyTime)
-		}
-		previous, wasRead := entry.Stat, !entry.NeedsMetadata
-		entry.RestrictSkippedPermissions(txn, &marker.Attributes, marker.Skipped, true)
-		entry.ApplyMetadata(marker)
-		entry.ReportInheritanceChange(txn, previous.Attributes)
-		if wasRead && marker.Missing&protocol.SetPermissions != 0 && previous.PermissionSource == model.PermissionsOwn {
-			// Only an older marker has the permissions.
-			txn.Emit(namespace.InheritanceChanged{Directory: previous.Inode})
-		}
-		if current := entry.Stat.Attributes; (wasRead || previous.PermissionSource == model.PermissionsInherited) && marker.WriteTime != 0 &&
-			current.GetPermissions() != previous.Attributes.GetPermissions() {
-			permissionsCorrected.Send(txn, previous.Inode.Home(), &namespace.Correction{
-				Directory: previous.Inode, Previous: previous.Attributes, Current: current, WriteTime: marker.WriteTime,
-				VisibleTime: marker.VisibleTime,
-			})
-		}
-		entry.Stat.ChangeTime = txn.Time
-		namespace.PutEntry(txn, entry)
-		txn.Emit(namespace.DirectoryChanged{Inode: entry.Stat.Inode})
+	entry := namespace.LoadReferencedEntry(txn, marker.File)
+	if entry == nil || entry.State != namespace.EntryLive {
+		return
 	}
+	previous, imported := entry.Stat.Attributes.GetPermissions(), marker.Attributes
+	switch isRepeated := marker.DeliveryTime != 0 && marker.DeliveryTime == entry.Sync.DeliveryTime; {
+	case isRepeated || marker.Shadowed != nil && entry.NeedsMetadata:
+	case marker.IsUnreadable:
+		entry.Sync.KeepsPermissions = !entry.NeedsMetadata || entry.Sync.KeepsPermissions
+		markUnreadable(txn, entry)
+	default:
+		changeDirectoryAttributes(txn, entry, marker)
+	}
+	isMerged := marker.Shadowed != nil && entry.Stat.Attributes.GetPermissions() != previous
+	isRestricted := marker.Skipped != nil && marker.Attributes.GetPermissions() != imported.GetPermissions() &&
+		txn.ClusterVersion >= 4
+	namespace.AnswerMarkerImport(txn, entry, marker, isMerged || isRestricted || marker.HasDirectoryRecord)
+	namespace.PutEntry(txn, entry)
+}
+
+// changeDirectoryAttributes applies marker to the directory entry, which the caller stores.
+func changeDirectoryAttributes(txn *statemachine.Txn, entry *namespace.Entry, marker *namespace.Metadata) {
+	if marker.Shadowed != nil {
+		mergeShadowedMarker(entry, marker)
+	}
+	endUnreadableState(entry)
+	if !entry.NeedsMetadata { // a stored time must not hide later changes of the entries
+		marker.Attributes.ModifyTime = max(marker.Attributes.ModifyTime, entry.Stat.Attributes.ModifyTime)
+	}
+	previous, wasRead := entry.Stat, !entry.NeedsMetadata
+	entry.RestrictSkippedPermissions(txn, &marker.Attributes, marker.Skipped, true)
+	entry.ApplyMetadata(marker)
+	entry.ReportInheritanceChange(txn, previous.Attributes)
+	if wasRead && marker.Missing&protocol.SetPermissions != 0 && previous.PermissionSource == model.PermissionsOwn {
+		// Only an older marker has the permissions.
+		txn.Emit(namespace.InheritanceChanged{Directory: previous.Inode})
+	}
+	current, wasKnown := entry.Stat.Attributes, wasRead || previous.PermissionSource == model.PermissionsInherited
+	if wasKnown && marker.WriteTime != 0 && current.GetPermissions() != previous.Attributes.GetPermissions() {
+		permissionsCorrected.Send(txn, previous.Inode.Home(), &namespace.Correction{
+			Directory: previous.Inode, Previous: previous.Attributes, Current: current, WriteTime: marker.WriteTime,
+			VisibleTime: marker.VisibleTime,
+		})
+	}
+	entry.Stat.ChangeTime = txn.Time
+	txn.Emit(namespace.DirectoryChanged{Inode: entry.Stat.Inode})
 }
 
 // maxCorrectionVisits bounded the work for one directory before cluster version 3.

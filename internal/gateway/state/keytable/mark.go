@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -102,6 +103,24 @@ func addMark(txn *statemachine.Txn, record *Record, notice *Notice) {
 	if notice.Directory != 0 {
 		record.Mark.Directory = notice.Directory
 	}
+	record.Mark.MayHaveDirectoryRecord = record.Mark.MayHaveDirectoryRecord || notice.HasDirectoryRecord
+}
+
+// HasDirectoryRecordFor reports whether a directory record covers each change that m, which may be nil, stands for.
+// marker is the inode that the key has now, or 0.
+func (m *Mark) HasDirectoryRecordFor(marker model.InodeID) bool {
+	return m != nil && m.RecordedCount == m.Count && m.RecordedMarker == marker
+}
+
+// applyDirectoryRecordStep reports whether step applies to record.
+func applyDirectoryRecordStep(txn *statemachine.Txn, key string, record *Record, step *DirectoryRecordStep) bool {
+	if record.Mark == nil {
+		return false
+	}
+	record.Mark.MayHaveDirectoryRecord = true
+	record.Mark.RecordedCount, record.Mark.RecordedMarker = step.MarkCount, step.Marker
+	putRecord(txn, key, record)
+	return true
 }
 
 // clearMark removes the mark of record unless the key was marked again after count.

@@ -11,7 +11,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple KeyQuery RecordReply Transition LateWrite Outcome TransitionBatch TransitionResults Import ImportBatch ImportResult ImportResults
 //msgp:vartuple Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion RangeReply Reclamation PrefixPage Statistics
-//msgp:vartuple SkippedVersions DirectWrite
+//msgp:vartuple SkippedVersions DirectWrite ShadowedMarker DirectoryRecordStep
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace protocol.AttributeMask with:uint8
 //msgp:replace Class with:uint8
@@ -47,6 +47,15 @@ type Transition struct {
 	RemovedPointer model.VersionID
 	// EndsFormerSave says that Record.FormerSave needs no further copy.
 	EndsFormerSave bool
+	// DirectoryRecord applies even while the record has an Intent.
+	DirectoryRecord *DirectoryRecordStep
+}
+
+// DirectoryRecordStep precedes and follows the write of the directory record for the key of a marker.
+type DirectoryRecordStep struct {
+	// MarkCount and Marker become Mark.RecordedCount and Mark.RecordedMarker. They are 0 before the write.
+	MarkCount uint64
+	Marker    model.InodeID
 }
 
 // LateWrite says that Version, which is current, is the AbandonedWrite with Nonce.
@@ -163,6 +172,18 @@ type Import struct {
 	// MayBeRacing means that nothing proves that the change began after Previous, an exported save, was visible. With
 	// ImportShadowed or ImportUnseen, the version becomes a retained copy instead of a conflict copy.
 	MayBeRacing bool
+	// Shadowed is set for a marker with ImportShadowed.
+	Shadowed *ShadowedMarker
+	// HasDirectoryRecord means that a former cluster's directory record has restricted the Attributes of a marker.
+	HasDirectoryRecord bool
+}
+
+// ShadowedMarker has what the merge of an object client's marker with the export above it needs.
+type ShadowedMarker struct {
+	// Base has the permissions of the marker that the export meant to replace. It is nil if the history lacks that.
+	Base *model.Attributes
+	// Changed selects the permissions in which a later export differs from Base.
+	Changed protocol.AttributeMask
 }
 
 // SkippedVersions describes the versions between the base of a key and an imported one.
@@ -235,6 +256,8 @@ type Notice struct {
 	Succeeded model.VersionID
 	// Corrected is a version whose event stated another ETag or size. The Notice then has no other field but Key.
 	Corrected *Version
+	// HasDirectoryRecord sets Mark.MayHaveDirectoryRecord.
+	HasDirectoryRecord bool
 }
 
 // NoticeBatch is the payload of the message that carries notices.

@@ -113,6 +113,63 @@ func (z *DirectWrite) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DirectoryRecordStep) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.MarkCount)
+	o, err = z.Marker.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Marker")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DirectoryRecordStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.MarkCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Marker.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DirectoryRecordStep) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Marker.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -296,8 +353,8 @@ func (z *ExportBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
@@ -356,6 +413,23 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.MayBeRacing)
+	if z.Shadowed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		if z.Shadowed.Base == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Shadowed.Base.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Shadowed", "Base")
+				return
+			}
+		}
+		o = msgp.AppendUint8(o, uint8(z.Shadowed.Changed))
+	}
+	o = msgp.AppendBool(o, z.HasDirectoryRecord)
 	return
 }
 
@@ -616,6 +690,74 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Shadowed = nil
+		} else {
+			if z.Shadowed == nil {
+				z.Shadowed = new(ShadowedMarker)
+			}
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shadowed")
+				return
+			}
+			for zb0007 > 0 {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Shadowed.Base = nil
+				} else {
+					if z.Shadowed.Base == nil {
+						z.Shadowed.Base = new(model.Attributes)
+					}
+					bts, err = z.Shadowed.Base.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shadowed", "Base")
+						return
+					}
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				{
+					var zb0008 uint8
+					zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shadowed", "Changed")
+						return
+					}
+					z.Shadowed.Changed = protocol.AttributeMask(zb0008)
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasDirectoryRecord, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasDirectoryRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -641,6 +783,18 @@ func (z *Import) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.StoredPermissions.Msgsize()
+	}
+	s += msgp.BoolSize
+	if z.Shadowed == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1
+		if z.Shadowed.Base == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Shadowed.Base.Msgsize()
+		}
+		s += msgp.Uint8Size
 	}
 	s += msgp.BoolSize
 	return
@@ -1242,8 +1396,8 @@ func (z MarkQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Directory.MarshalMsg(o)
@@ -1282,6 +1436,7 @@ func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.HasDirectoryRecord)
 	return
 }
 
@@ -1400,6 +1555,14 @@ func (z *Notice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasDirectoryRecord, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasDirectoryRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1426,6 +1589,7 @@ func (z *Notice) Msgsize() (s int) {
 	} else {
 		s += z.Corrected.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -2000,6 +2164,88 @@ func (z *RecordReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ShadowedMarker) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	if z.Base == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Base.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Base")
+			return
+		}
+	}
+	o = msgp.AppendUint8(o, uint8(z.Changed))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShadowedMarker) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Base = nil
+		} else {
+			if z.Base == nil {
+				z.Base = new(model.Attributes)
+			}
+			bts, err = z.Base.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Base")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changed")
+				return
+			}
+			z.Changed = protocol.AttributeMask(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ShadowedMarker) Msgsize() (s int) {
+	s = 1
+	if z.Base == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Base.Msgsize()
+	}
+	s += msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z SkippedVersions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -2145,8 +2391,8 @@ func (z *Statistics) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Transition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint64(o, z.Generation)
@@ -2197,6 +2443,18 @@ func (z *Transition) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.EndsFormerSave)
+	if z.DirectoryRecord == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.DirectoryRecord.MarkCount)
+		o, err = z.DirectoryRecord.Marker.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DirectoryRecord", "Marker")
+			return
+		}
+	}
 	return
 }
 
@@ -2367,6 +2625,51 @@ func (z *Transition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.DirectoryRecord = nil
+		} else {
+			if z.DirectoryRecord == nil {
+				z.DirectoryRecord = new(DirectoryRecordStep)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DirectoryRecord")
+				return
+			}
+			for zb0003 > 0 {
+				z.DirectoryRecord.MarkCount, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DirectoryRecord", "MarkCount")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.DirectoryRecord.Marker.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DirectoryRecord", "Marker")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2404,6 +2707,11 @@ func (z *Transition) Msgsize() (s int) {
 		s += 1 + msgp.Uint64Size + z.LateWrite.Version.Msgsize()
 	}
 	s += msgp.BoolSize + z.RemovedPointer.Msgsize() + msgp.BoolSize
+	if z.DirectoryRecord == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + z.DirectoryRecord.Marker.Msgsize()
+	}
 	return
 }
 

@@ -112,6 +112,12 @@ type Mark struct {
 	// Term and Uptime are those of the last notice. Only the replay of cluster versions 1 and 2 reads them.
 	Term   uint64
 	Uptime int64
+	// MayHaveDirectoryRecord keeps the mark of a marker's key beyond its write, until a Transition clears it.
+	MayHaveDirectoryRecord bool
+	// RecordedCount is the Count for which the directory record was last made current, or 0.
+	RecordedCount uint64
+	// RecordedMarker is the inode that the key had then, or 0.
+	RecordedMarker model.InodeID
 }
 
 // Class selects the share of capacity that a mark uses.

@@ -1099,8 +1099,8 @@ func (z *LastImport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Count)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Directory.MarshalMsg(o)
@@ -1112,6 +1112,13 @@ func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.NextTime)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendInt64(o, z.Uptime)
+	o = msgp.AppendBool(o, z.MayHaveDirectoryRecord)
+	o = msgp.AppendUint64(o, z.RecordedCount)
+	o, err = z.RecordedMarker.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RecordedMarker")
+		return
+	}
 	return
 }
 
@@ -1184,6 +1191,30 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayHaveDirectoryRecord, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayHaveDirectoryRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RecordedCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.RecordedMarker.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordedMarker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1198,7 +1229,7 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Mark) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + z.Directory.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + z.Directory.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + z.RecordedMarker.Msgsize()
 	return
 }
 

@@ -26,6 +26,10 @@ func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (
 			results.Applied[index] = true
 			continue
 		}
+		if transition.DirectoryRecord != nil {
+			results.Applied[index] = applyDirectoryRecordStep(txn, key, record, transition.DirectoryRecord)
+			continue
+		}
 		isExpired := transition.Import != nil && isObservationExpired(transition.Generation, generation)
 		if isExpired || record.Sequence != transition.Sequence || record.Delivery != nil || (record.Intent != nil) != (transition.Outcome != nil) {
 			continue
@@ -186,7 +190,9 @@ func finishWrite(txn *statemachine.Txn, key string, record *Record, outcome *Out
 	if intent.DetachesImport {
 		detachLastImport(txn, key, record)
 	}
-	clearMark(txn, key, record, intent.MarkCount)
+	if !record.Mark.MayHaveDirectoryRecord {
+		clearMark(txn, key, record, intent.MarkCount)
+	}
 	if intent.IsDelete() {
 		markers, isInferred := outcome.CandidateMarkers, len(outcome.CandidateMarkers) > 0
 		if !isInferred {

@@ -73,6 +73,8 @@ type EntrySync struct {
 	ReplacedPermissions *model.Attributes
 	// IsFromEvent means, in an entry that needs metadata, that only an event has described Source. See unverified.go.
 	IsFromEvent bool
+	// DeliveryTime is that of the last Metadata that the entry of a directory has had from its marker.
+	DeliveryTime int64
 }
 
 // PermissionChange selects the permissions that file programs have set, the last one at Time.
@@ -225,6 +227,12 @@ type Metadata struct {
 	IsFirstVersion bool
 	// Object is the source of an unverified entry, if its event stated another ETag or size.
 	Object *model.ObjectRef
+	// Shadowed and HasDirectoryRecord are those of the keytable.Import of a marker.
+	Shadowed           *keytable.ShadowedMarker
+	HasDirectoryRecord bool
+	// DeliveryTime identifies the delivery of a marker's attributes. NeedsExport means that its answer is exported.
+	DeliveryTime int64
+	NeedsExport  bool
 }
 
 // DirectoryPage asks for up to Limit directories with ids above After.

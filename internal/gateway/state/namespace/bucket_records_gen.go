@@ -597,8 +597,8 @@ func (z *DirectorySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -731,6 +731,7 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsFromEvent)
+	o = msgp.AppendInt64(o, z.DeliveryTime)
 	return
 }
 
@@ -1244,6 +1245,14 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DeliveryTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeliveryTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1328,7 +1337,7 @@ func (z *EntrySync) Msgsize() (s int) {
 	} else {
 		s += z.ReplacedPermissions.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -1814,8 +1823,8 @@ func (z *FormerPath) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -1861,6 +1870,18 @@ func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Shadowed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Shadowed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shadowed")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.HasDirectoryRecord)
+	o = msgp.AppendInt64(o, z.DeliveryTime)
+	o = msgp.AppendBool(o, z.NeedsExport)
 	return
 }
 
@@ -2007,6 +2028,49 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Shadowed = nil
+		} else {
+			if z.Shadowed == nil {
+				z.Shadowed = new(keytable.ShadowedMarker)
+			}
+			bts, err = z.Shadowed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shadowed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasDirectoryRecord, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasDirectoryRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DeliveryTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeliveryTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsExport, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsExport")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2021,7 +2085,7 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Metadata) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + z.Revision.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
+	s = 3 + z.File.Msgsize() + z.Revision.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
 	if z.Skipped == nil {
 		s += msgp.NilSize
 	} else {
@@ -2033,6 +2097,12 @@ func (z *Metadata) Msgsize() (s int) {
 	} else {
 		s += z.Object.Msgsize()
 	}
+	if z.Shadowed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Shadowed.Msgsize()
+	}
+	s += msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

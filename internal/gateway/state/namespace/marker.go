@@ -4,6 +4,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
@@ -37,8 +38,12 @@ func GetOrCreateMarker(txn *statemachine.Txn, directory model.InodeID) *Entry {
 	return NewEntry(txn, model.Location{Directory: directory}, model.KindFile, 0, model.Attributes{})
 }
 
-func sendMarkerChange(txn *statemachine.Txn, entry *Entry) {
-	markerChanged.Send(txn, entry.Stat.Inode.Home(), &Metadata{File: entry.GetRef(), Attributes: entry.Stat.Attributes})
+// SendMarkerChange schedules the export of the attributes of the directory entry.
+// hasDirectoryRecord makes that export remove the record of its prefix.
+func SendMarkerChange(txn *statemachine.Txn, entry *Entry, hasDirectoryRecord bool) {
+	markerChanged.Send(txn, entry.Stat.Inode.Home(), &Metadata{
+		File: entry.GetRef(), Attributes: entry.Stat.Attributes, HasDirectoryRecord: hasDirectoryRecord,
+	})
 }
 
 // ChangeMarker runs on a directory's home, and schedules the export of its attributes.
@@ -49,6 +54,10 @@ func ChangeMarker(txn *statemachine.Txn, change *Metadata) {
 			PutDirectory(txn, directory)
 		}
 		marker := GetOrCreateMarker(txn, directory.ID)
+		if marker.deferChange(txn, change) {
+			PutEntry(txn, marker)
+			return
+		}
 		isChanged := marker.NeedsMetadata ||
 			marker.Stat.Attributes.GetPermissions() != change.Attributes.GetPermissions()
 		if isChanged && (marker.Change > 0 || hasVisibleEntry(txn, directory.ID)) { // Its export checks the entries.
@@ -56,6 +65,9 @@ func ChangeMarker(txn *statemachine.Txn, change *Metadata) {
 		}
 		marker.Stat.Attributes, marker.NeedsMetadata = change.Attributes, false
 		CommitChange(txn, directory, marker, Author{})
+		if change.HasDirectoryRecord {
+			keytable.SendNotices(txn, keytable.Notice{Key: directory.Prefix, HasDirectoryRecord: true})
+		}
 	}
 }
 
@@ -127,7 +139,7 @@ func hasVisibleEntry(reader kv.Reader, directory model.InodeID) bool {
 // its walk repeats the check.
 func requestMarker(txn *statemachine.Txn, directory *model.FileRef) {
 	if entry := LoadReferencedEntry(txn, *directory); entry != nil {
-		sendMarkerChange(txn, entry)
+		SendMarkerChange(txn, entry, false)
 	}
 }
 

@@ -19,7 +19,7 @@ func onEntryChanged(txn *statemachine.Txn, directory *Directory, entry *Entry, w
 	case !entry.IsDirectory():
 		MarkName(txn, directory, entry.location.Name)
 	case entry.Stat.Inode != model.RootDirectory:
-		sendMarkerChange(txn, entry)
+		SendMarkerChange(txn, entry, false)
 	}
 }
 
@@ -54,6 +54,9 @@ func onEntryLeft(txn *statemachine.Txn, directory *Directory, entry *Entry, caus
 // onEntryRestored runs when an entry stops being busy because its rename or rmdir failed.
 func onEntryRestored(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	if entry.IsDirectory() {
+		if txn.ClusterVersion >= 4 {
+			markerRequestedAgain.Send(txn, entry.Stat.Inode.Home(), new(entry.GetRef()))
+		}
 		return
 	}
 	MarkName(txn, directory, entry.location.Name)

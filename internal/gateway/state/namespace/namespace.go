@@ -198,6 +198,7 @@ func Register(registry *statemachine.Registry) {
 	nameVacated.Handle(registry, restoreAliasName)
 
 	registerRounds(registry)
+	registerMarkerDelivery(registry)
 	registerRetainedCopies(registry)
 	registerDrafts(registry)
 	registerAdoption(registry)

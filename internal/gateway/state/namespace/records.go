@@ -103,6 +103,8 @@ type Entry struct {
 	MovedImport *model.ObjectRef
 	// PendingPermissions is nil unless a change of permissions waits for a save. See pending_permissions.go.
 	PendingPermissions *PendingPermissions
+	// PendingDelivery is set in a marker until its directory's entry has answered it. See marker_delivery.go.
+	PendingDelivery *Metadata
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

@@ -358,8 +358,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 35
-	o = append(o, 0xdc, 0x0, 0x23)
+	// array header, size 36
+	o = append(o, 0xdc, 0x0, 0x24)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -563,6 +563,15 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.PendingPermissions.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "PendingPermissions")
+			return
+		}
+	}
+	if z.PendingDelivery == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.PendingDelivery.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingDelivery")
 			return
 		}
 	}
@@ -1120,6 +1129,25 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.PendingDelivery = nil
+		} else {
+			if z.PendingDelivery == nil {
+				z.PendingDelivery = new(Metadata)
+			}
+			bts, err = z.PendingDelivery.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingDelivery")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1215,6 +1243,11 @@ func (z *Entry) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.PendingPermissions.Msgsize()
+	}
+	if z.PendingDelivery == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PendingDelivery.Msgsize()
 	}
 	return
 }

@@ -163,6 +163,7 @@ func relinkDirectory(txn *statemachine.Txn, rename *PendingRename) {
 		PutDirectory(txn, directory)
 		putDirectoryHint(txn, directory)
 		sendTouch(txn, directory, false)
+		repeatMarkerDelivery(txn, directory.GetRef())
 	}
 	decideRename(txn, rename, newResult(protocol.OutcomeApplied, entry))
 }
