@@ -100,3 +100,20 @@ assert os.stat(remote + "doc").st_mtime > 2000`,
 		t.Run(name, func(t *testing.T) { e2e.UseSharedCluster(t).RunPython(newFilePrelude + program) })
 	}
 }
+
+// A busy machine can delay a call beyond the creator's priority, so that nothing is postponed. Three files make up for it.
+func TestChangeToThePresentModeSupersedesThatOfAPausedCreator(t *testing.T) {
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2})
+	f.RunPython(newFilePrelude + fmt.Sprintf("creator = %d", f.Cluster.Hosts[0].PID()) + `
+import signal
+for name in ("first", "second", "third"):
+    descriptor = create(name)
+    os.fchmod(descriptor, 0o644)
+    os.kill(creator, signal.SIGSTOP)
+    try:
+        os.chmod(remote + name, 0o600)
+    finally:
+        os.kill(creator, signal.SIGCONT)
+    os.close(descriptor)
+    require_equal(describe(remote + name)[0], 0o600)`)
+}

@@ -1,6 +1,7 @@
 package guards
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -161,4 +162,26 @@ func TestSquashedHostAddsNoNameToADirectoryOfRoot(t *testing.T) {
 	assertRefused(h, status.PermissionDenied, mountrpc.Create, create)
 	listing := mustCall(owner, mountrpc.ReadDirectory, &protocol.ReadDirectoryRequest{Directory: directory.Inode})
 	require.Empty(t, listing.Entries)
+}
+
+func TestSquashedHostReadsNoFileThatItMayOnlyWrite(t *testing.T) {
+	owner, h := startSquashedHost(t)
+	_, file := owner.createTree("tree")
+	owner.setMode(file, 0o622)
+	mustCall(owner, mountrpc.Save, owner.newSaveFrom(file, 1))
+	for _, mode := range []uint32{0o622, 0o600} {
+		owner.setMode(file, mode)
+		lookup := &protocol.FileLookupRequest{Location: file.Location, NeedsBytes: true}
+		extents := slices.Concat(
+			mustCall(h, mountrpc.GetFile, &protocol.GetFileRequest{File: file, Content: true}).Snapshot.Extents,
+			mustCall(h, mountrpc.Lookup, &protocol.LookupRequest{Location: file.Location, Content: true}).Snapshot.Extents,
+			mustCall(h, mountrpc.LookupFile, lookup).Entry.Snapshot.Extents,
+			mustCall(h, mountrpc.SetLock, h.newLock(file, model.LockShared)).Snapshot.Extents)
+		require.NotEmpty(t, extents)
+		for _, extent := range extents {
+			require.Empty(t, extent.Data)
+			assertRefused(h, status.PermissionDenied, mountrpc.ReadExtent,
+				&protocol.ReadExtentRequest{File: file, Extent: extent})
+		}
+	}
 }

@@ -56,3 +56,40 @@ func TestSquashedHostRestoresItsPrunedDirectoryInOneOfRoot(t *testing.T) {
 	require.NoError(t, writer.Close())
 	f.RequirePermissions(map[string]string{"spool/job": "65534:65534 750"})
 }
+
+func TestSquashedHostEditsAFileThatItMayOnlyWrite(t *testing.T) {
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 777 work; cd work; for name in log edited raced; do " +
+		"install -m 622 /dev/null $name; echo -n secret > $name; done")
+	f.RunTool("sync", f.Directory)
+	host := f.AddRestrictedHost(pki.Identity{RootSquash: true})
+	log := host.OpenFile("work/log", os.O_WRONLY|os.O_APPEND)
+	for _, digit := range []string{"1", "2"} {
+		require.NoError(t, log.WriteAll([]byte(digit)))
+		require.NoError(t, log.Sync())
+		f.Hosts[0].RunScript("echo -n root >> work/log")
+		f.RunTool("sync", f.Directory)
+	}
+	require.NoError(t, log.Close())
+	host.RunScript("exec 3>> work/edited; flock 3; echo -n S | dd of=work/edited conv=notrunc status=none")
+	raced := host.StartWrite("work/raced", os.O_WRONLY, "1")
+	f.ImportObject("work/raced", "object body")
+	require.NoError(t, raced.Close())
+	f.WaitForTree(e2e.Tree{
+		"work/log": "secret1root2root", "work/edited": "Secret",
+		"work/raced": "object body", "work/raced.conflict": "1\x00\x00\x00\x00\x00",
+	})
+}
+
+func TestSquashedHostReadsWhatItOpenedBeforeRootTookTheFile(t *testing.T) {
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 777 work; umask 0; echo -n base > work/doc")
+	file := f.AddRestrictedHost(pki.Identity{RootSquash: true}).OpenFile("work/doc", os.O_RDWR)
+	f.Hosts[0].RunScript("chmod 600 work/doc")
+	for _, digit := range []string{"1", "2"} {
+		require.NoError(t, file.WriteAll([]byte(digit)))
+		require.NoError(t, file.Sync())
+		f.RunTool("sync", f.Directory)
+	}
+	e2e.RequireHandleContent(t, file, "12se")
+}

@@ -31,6 +31,11 @@ func (a Attributes) PermitsNonRoot(access uint32) bool {
 	return a.UID != 0 || a.Mode&access == access || a.GID != 0 && a.Mode>>3&access == access
 }
 
+// ShowsBytesToNonRoot is PermitsNonRoot for reading or executing a file. A host executes it by reading it.
+func (a Attributes) ShowsBytesToNonRoot() bool {
+	return a.PermitsNonRoot(AccessRead) || a.PermitsNonRoot(AccessSearch)
+}
+
 // IsExposedBy reports whether next lets a user read, or a user other than its owner write or search, whom a does not.
 func (a Attributes) IsExposedBy(next Attributes) bool {
 	return next.Mode&0o477&^a.getGrantedMode(next) != 0

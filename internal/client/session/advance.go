@@ -280,6 +280,9 @@ func (h *openHandle) compareRange(older, newer model.Extents, start, end uint64)
 			differs = err != nil || !bytes.Equal(before, after)
 		}
 	})
+	if status.Is(err, status.PermissionDenied) { // The host may only write the file.
+		return true, nil
+	}
 	return differs, err
 }
 

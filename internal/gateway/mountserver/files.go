@@ -61,6 +61,9 @@ func (c *call) checkDirectoryName(ctx context.Context, location model.Location) 
 }
 
 func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*protocol.FileReply, error) {
+	if c.identity.RootSquash {
+		removeMaskedBase(request)
+	}
 	if err := c.checkSave(ctx, request); err != nil {
 		return nil, err
 	}

@@ -67,7 +67,7 @@ func (c *call) addContent(
 	case err != nil:
 		return nil, err
 	}
-	if err := c.withholdContent(ctx, &result.Reply, true); err != nil {
+	if err := c.withholdContent(ctx, result, true); err != nil {
 		return nil, err
 	}
 	trimReply(&result.Reply, true, false)

@@ -61,7 +61,7 @@ func (c *call) describeName(ctx context.Context, request *protocol.LookupRequest
 		if request.SkipsContent && !request.Content && result.Reply.Snapshot.Stat.Kind == model.KindFile {
 			result.Reply.Snapshot.Extents, result.Reply.HasExtents = nil, false
 		}
-		if err := c.withholdContent(ctx, &result.Reply, false); err != nil {
+		if err := c.withholdContent(ctx, result, false); err != nil {
 			return nil, err
 		}
 		reply.Snapshot, reply.HasExtents = result.Reply.Snapshot, result.Reply.HasExtents
@@ -147,7 +147,7 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	}
 	c.term.progress.applyProgress(&result.Reply.Snapshot.Stat)
 	trimReply(&result.Reply, request.Content, request.ExtendedAttributes)
-	if err := c.withholdContent(ctx, &result.Reply, request.Content); err != nil {
+	if err := c.withholdContent(ctx, result, request.Content); err != nil {
 		return nil, err
 	}
 	return &result.Reply, c.holdChunks(ctx, request.Holder, result.Reply.Snapshot.Extents)
@@ -188,8 +188,11 @@ func trimReply(reply *protocol.FileReply, keepContent, keepExtendedAttributes bo
 	}
 }
 
-// withholdContent removes from reply what authorizeContent refuses. With isRequired it returns that refusal instead.
-func (c *call) withholdContent(ctx context.Context, reply *protocol.FileReply, isRequired bool) error {
+// withholdContent removes from the reply of result what authorizeContent refuses. With isRequired it returns that
+// refusal instead.
+func (c *call) withholdContent(ctx context.Context, result *namespace.Result, isRequired bool) error {
+	c.maskContent(result)
+	reply := &result.Reply
 	err := c.authorizeContent(ctx, new(makeOrigin(c.identity)), reply.Location.Directory, &reply.Snapshot.Stat)
 	if isRequired || !status.Is(err, status.PermissionDenied) {
 		return err

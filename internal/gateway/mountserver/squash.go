@@ -198,7 +198,7 @@ func (s *Server) authorizeContent(
 	switch attributes := stat.Attributes; {
 	case !origin.IsSquashed, attributes.PermitsNonRoot(model.AccessWrite), stat.Revision < stat.SquashedBaseLimit:
 		return nil // An open handle must be able to save, whatever has happened to the directory.
-	case !attributes.PermitsNonRoot(model.AccessRead) && !attributes.PermitsNonRoot(model.AccessSearch):
+	case !attributes.ShowsBytesToNonRoot():
 		return origin.NewSquashError()
 	}
 	_, err := s.authorizeDirectory(ctx, origin, directory, model.AccessSearch)

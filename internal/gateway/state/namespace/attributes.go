@@ -58,6 +58,7 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	if request.PreviousAttributes != nil {
 		request.Mask = entry.selectPostponedChanges(request.Mask, request.PreviousAttributes)
 	}
+	entry.recordForeignChange(txn, request)
 	entry.updatePendingPermissions(request)
 	entry.recordPermissionChange(txn, request)
 	if request.ClearsPrivileges {

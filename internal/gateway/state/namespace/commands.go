@@ -114,6 +114,8 @@ type Result struct {
 	UncheckedDirectory model.InodeID
 	// CallID is that of a stored request that has one.
 	CallID uint64
+	// SquashedReadLimit is that of the entry.
+	SquashedReadLimit model.Revision
 }
 
 // RootSettings is the request of CreateRoot.

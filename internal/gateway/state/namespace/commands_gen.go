@@ -1549,8 +1549,8 @@ func (z *RenameQueue) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint32(o, z.NextAttempt)
@@ -1589,6 +1589,11 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.CallID)
+	o, err = z.SquashedReadLimit.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SquashedReadLimit")
+		return
+	}
 	return
 }
 
@@ -1743,6 +1748,14 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.SquashedReadLimit.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SquashedReadLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1769,7 +1782,7 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Unordered.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.SourcePrefix) + msgp.Uint64Size + z.UncheckedDirectory.Msgsize() + msgp.Uint64Size
+	s += msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.SourcePrefix) + msgp.Uint64Size + z.UncheckedDirectory.Msgsize() + msgp.Uint64Size + z.SquashedReadLimit.Msgsize()
 	return
 }
 

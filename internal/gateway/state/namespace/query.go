@@ -15,6 +15,7 @@ func newContentResult(entry *Entry) *Result {
 	result := newResult(protocol.OutcomeApplied, entry)
 	result.Reply.Snapshot.Extents, result.Reply.HasExtents = entry.Extents, !entry.lacksExtents
 	result.Reply.ExtendedAttributes, result.MovedObject = entry.ExtendedAttributes, entry.MovedObject
+	result.SquashedReadLimit = entry.SquashedReadLimit
 	if provisional := entry.Provisional; provisional != nil && provisional.Size != entry.Stat.Size {
 		result.TruncationTime = provisional.Time
 	}

@@ -12,6 +12,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:replace model.User with:uint32
 //msgp:replace keytable.Writer with:uint8
+//msgp:replace protocol.AttributeMask with:uint8
 //msgp:vartuple EntryHeader Entry Stamp WrittenRange Provisional Conflict Displacement Directory Forward RemovedTail
 //msgp:vartuple LeaseRecord
 //msgp:vartuple Predecessor PredecessorTransfer
@@ -105,6 +106,10 @@ type Entry struct {
 	PendingPermissions *PendingPermissions
 	// PendingDelivery is set in a marker until its directory's entry has answered it. See marker_delivery.go.
 	PendingDelivery *Metadata
+	// ForeignChanges selects the attributes that other hosts than its creator have set before the first save of a file.
+	ForeignChanges protocol.AttributeMask
+	// SquashedReadLimit exceeds each revision that other users than root could read, once they no longer can.
+	SquashedReadLimit model.Revision
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

@@ -358,8 +358,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 36
-	o = append(o, 0xdc, 0x0, 0x24)
+	// array header, size 38
+	o = append(o, 0xdc, 0x0, 0x26)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -574,6 +574,12 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PendingDelivery")
 			return
 		}
+	}
+	o = msgp.AppendUint8(o, uint8(z.ForeignChanges))
+	o, err = z.SquashedReadLimit.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SquashedReadLimit")
+		return
 	}
 	return
 }
@@ -1148,6 +1154,26 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0011 uint8
+			zb0011, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForeignChanges")
+				return
+			}
+			z.ForeignChanges = protocol.AttributeMask(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.SquashedReadLimit.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SquashedReadLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1249,6 +1275,7 @@ func (z *Entry) Msgsize() (s int) {
 	} else {
 		s += z.PendingDelivery.Msgsize()
 	}
+	s += msgp.Uint8Size + z.SquashedReadLimit.Msgsize()
 	return
 }
 

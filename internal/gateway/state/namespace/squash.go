@@ -25,12 +25,18 @@ func (e *Entry) excludesWriter(origin *Origin) bool {
 	return origin.IsSquashed && e != nil && !e.Stat.Attributes.PermitsNonRoot(model.AccessWrite)
 }
 
-// recordSquashedBase runs before e is stored. A change of permissions must not end the saves of open handles.
+// recordSquashedBase runs before e is stored. A change of permissions must not end the saves or the reads of open
+// handles.
 func (e *Entry) recordSquashedBase() {
-	if previous := &e.stored.header.Stat; previous.Inode == e.Stat.Inode && e.Stat.Kind == model.KindFile &&
-		!e.stored.header.NeedsMetadata &&
-		previous.Attributes.PermitsNonRoot(model.AccessWrite) && !e.Stat.Attributes.PermitsNonRoot(model.AccessWrite) {
+	previous, current := &e.stored.header.Stat, &e.Stat.Attributes
+	if previous.Inode != e.Stat.Inode || e.Stat.Kind != model.KindFile || e.stored.header.NeedsMetadata {
+		return
+	}
+	if previous.Attributes.PermitsNonRoot(model.AccessWrite) && !current.PermitsNonRoot(model.AccessWrite) {
 		e.Stat.SquashedBaseLimit = previous.Revision + 1
+	}
+	if previous.Attributes.ShowsBytesToNonRoot() && !current.ShowsBytesToNonRoot() {
+		e.SquashedReadLimit = previous.Revision + 1
 	}
 }
 
@@ -62,6 +68,9 @@ func restrictSquashedMask(command *SaveCommand, entry *Entry) {
 func extendSquashedBase(txn *statemachine.Txn, origin *Origin, entry *Entry) {
 	if entry.excludesWriter(origin) {
 		entry.Stat.SquashedBaseLimit = entry.Stat.Revision + 1
+		if entry.SquashedReadLimit == entry.Stat.Revision { // The handle could read the previous revision.
+			entry.SquashedReadLimit++
+		}
 		putInode(txn, entry)
 	}
 }
