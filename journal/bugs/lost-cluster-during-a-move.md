@@ -1,33 +1,64 @@
 # A cluster that is lost during a move left private objects without their marker
 
-A move copied and deleted the marker of a directory independently of its files. With the copy of one file held, `mv old new` of a `0700` directory deleted `old/` first.
-After the loss of every gateway, a new cluster showed `old` as `0755` and `old/doc` as `0644`. With the copy of the marker held, it showed the file below a `0755` directory `new`.
+A move copied and deleted the marker of a directory independently of its files. With the copy of one file held,
+`mv old new` of a `0700` directory deleted `old/` first. After the loss of every gateway, a new cluster showed `old` as
+`0755` and `old/doc` as `0644`. With the copy of the marker held, it showed the file below a `0755` directory `new`.
 
-**Rule** (`engine/private_markers.go`): a private marker is written before the unchanged keys below it are copied, and deleted after the keys below it that have lost their entries.
-Private means that the group or the others lack `r-x`, or that the mode is unread. No format changes. `TestClusterThatIsLostDuringAMoveLeavesEachObjectPrivate` failed before in both halves.
+## The rule
+
+One comparison decides: would the permissions that a new cluster derives from the bucket expose the directory?
+
+| Write | Waits | File in `engine/` |
+|---|---|---|
+| Any key | For the markers above it whose absence would expose their directory. A moved directory without a marker gets one | `pending_markers.go` |
+| The delete or the widening of a marker | For the keys below it whose files have been moved or removed | `leaving_keys.go` |
+| A marker that has failed or waited for 5 s | For nothing more, and nothing for it: a *directory record* has the narrower permissions | `directory_records.go` |
+
+A directory record is a [permission record](../decisions/permission-records.md) that names a prefix and no version. The
+mark of the marker's key stays until the record is removed, so `drain` covers it. A new cluster gives the directory
+what neither its marker nor the record exposes, exports that marker and removes the record.
+
+The first rule (af5d7f09) knew only a mode without `r-x` for the group or others, and had no record. It left these, each
+of which now has a test in `test/permissions/private_moves_test.go` that fails on it:
+
+- A wider directory takes the old name during the move (`mv old new; mkdir old`).
+- A directory without a marker moves below a wider parent.
+- A `0755` directory below a `0777` one did not count as private.
+- A file with an unexported change preceded the marker.
+- A failing marker blocked the copies below it, and a failing key the delete of the markers above it.
 
 | Option | Result |
 |---|---|
-| **The delete lists its prefix, and each batch of copies reads the markers above it** | Waiting markers count against the lead of the walk, but it passes over marks that stall for 2 s. A retry first reads the record of the key that it waited for, which needs no request. |
-| The move counts the unfinished keys of each directory | No listing, but the keys of a subtree are on all shards, so each directory needs a message to its parent. It would miss `rm -r`. |
+| The move counts the unfinished keys of each directory | The keys of a subtree are on all shards, so each directory needs a message to its parent. It would miss `rm -r` |
 | A new cluster reads the deleted marker | Covers only the old prefix, and would give a directory that was removed and written again its former owner |
-| A permission record for each old key | One more PUT for each moved object |
+| A permission record for each old key | One more PUT for each moved object, and none for the directory itself |
+| Keys that state their permissions do not wait | A `0644` file in a `0700` directory is the common case, and only the directory protects it |
+| Such a key states narrower permissions while its marker fails | The bucket would keep the wrong mode afterwards |
+| The wider marker waits without a record | It lasts as long as the move, and a swap of two names can deadlock |
 
-One run each, side by side on an overloaded machine, of 1,261 private directories with 1,200 files, until `drain` returns:
+## What the explorer found
 
-| | Seconds | HEADs | Listings of objects |
-|---|---|---|---|
-| `mv`, before and after | 18.0, 20.0 | 3,675, 7,846 | 459, 4,240 |
-| `rm -r`, before and after | 26.0, 25.9 | 2,970, 4,414 | 1,239, 3,073 |
+It derives a new cluster's view after each write, and fails if another user could read a secret. The first version of
+the rule failed five times within 7,000 seeds:
 
-A public marker costs one HEAD at its delete. A failing private marker now blocks the copies below it, and a failing key the delete of the private markers above it. Both are exceptions to the rule that a key blocks no other.
+| Steps | Fix |
+|---|---|
+| A moved directory relies on the marker or the record that another has left at its new key, which is then removed (three cases) | Only its own marker counts, and a record names the inode that it covers |
+| The directory leaves between the read of a key's entry and that of its ancestors | The export starts again. A delete also waits for the marks below it, whose writes can still land |
+| The directory returns between the decision to delete its marker and the listing | The entry is read again after the listing |
 
-**Open**, by reading the code:
+## Cost
 
-- A wider directory takes the old name during the move (`mv old new; mkdir old`), and its marker replaces the private one. If that write waited, `sync` of the new directory would last as long as the move, and a swap of two names could deadlock.
-- A directory without a marker, which has inherited its permissions, moves below a wider parent.
-- A `0755` directory below a `0777` one does not count as private, so its objects can inherit write access.
-- A file with an unexported change goes first, with its own permissions, and can precede the marker.
+An export reads the cached entries of its ancestors, and makes a query only for those that are more private than their
+parent. The delete of a marker costs a HEAD of it and of its ancestors up to the nearest marker. Only a marker that is
+more private than that one also lists its prefix and asks each shard for its marks. In a bucket that has any permission
+record, the first read of a directory costs one more HEAD.
 
-**Impossible:** the other half of that README row. If an object client widens a marker and the cluster is lost before it has written the records, no gateway could have delayed that PUT.
-The bucket still has the older marker, but so does one whose objects no host had used, and there they inherit the new permissions ([why](owner-depends-on-listing.md)).
+## Limits
+
+- A `chmod` that opens a directory whose subtree is not imported looks for leaving keys among its first 1,000. That of
+  the root looks for none. Either lets a new cluster open the old keys of a move from there that is still running.
+- A write that the store delays beyond 25 s, or beyond the term of its leader, has no order.
+- If an object client widens a marker and the cluster is lost before it has written the records, no gateway could have
+  delayed that PUT. The bucket still has the older marker, but so does one whose objects no host had used, and there
+  they inherit the new permissions ([why](owner-depends-on-listing.md)).

@@ -15,6 +15,10 @@ A host postpones only in the 100 ms after its create, after a write, and if nobo
 so that one is always the later. The host sends its change at the end of the 100 ms, or before any lookup or other change of its own.
 
 **What changes for programs.** Another host sees the wider mode, the owner or the times up to 100 ms and one commit later, while the file is still empty for it.
-If the creator is paused for over 100 ms, and another host sets an attribute to the value that it already has, the creator's earlier change still applies afterwards.
+
+**A paused creator.** The comparison of values missed another host's change to the value that the file already had, so
+the change of a creator that was paused for over 100 ms undid it. The entry now records which attributes other hosts
+have set before the first save, and a postponed change skips those. The delay of 200 ms makes that exact.
+`TestChangeToThePresentModeSupersedesThatOfAPausedCreator` fails before.
 
 Strict mounts, squashed hosts and NFS postpone nothing. `rsync` sets attributes by path after the close, so it gains nothing.

@@ -43,6 +43,5 @@ None of those four was built.
 **Open.**
 
 - A marker that an object client changes cannot be delayed. Its records follow after 0.1 s, from a queue in memory, and
-  otherwise with the periodic check. The marker of a moved directory that has inherited its permissions is scheduled
-  by the rename's call, but is not ordered against the copies of its unread files.
+  otherwise with the periodic check.
 - Nothing deletes a record whose version has expired. Each is an object of 0 bytes.

@@ -37,7 +37,7 @@ subdirectory that root owns, to a directory of root (guards/05). Retained copies
 - **Cost:** an unmodified squashed mount gets that `EIO` if it saves minutes after such a removal, or after root has closed and removed the file.
 - **Tests:** `TestSquashedHostAddsNoNameToADirectoryOfRoot`, which replaces the test that showed the bug, and `TestSaveOfASquashedHostThatMayAddNoNameIsRetainedAndFails`.
 
-**Open.** A modified client can still add retained copies, restore the empty implicit directories of a prefix until they are pruned, and read a file that it may only write or execute.
+**Open.** A modified client can still add retained copies, and restore the empty implicit directories of a prefix until they are pruned.
 
 Before retained copies, each fix that was considered could lose the save of an unmodified mount:
 
@@ -51,5 +51,21 @@ The mark of directories was built and run, and not kept. The gateway accepted th
 That refused the forged save. But after root had removed its directory with an open `0666` file, an unmodified mount put the copy into its root,
 and one with `--subdirectory` failed the `fsync` with `ENOENT` and lost the edit. Without the change both keep it beside the file's path.
 
-A write-only handle needs the extents of its base for a conflict copy, and the kernel reads an executable through ordinary requests.
+## Files that a host may only write or execute
+
+A write-only handle needs the extents of its base, to append, to merge and to build a conflict copy. So a modified
+client could read root's `0622` file. It now gets masked extents, which have the range and the revision, and name an
+object that no gateway serves. Revisions that it could once read stay readable, for its open handles.
+
+| Option | Result |
+|---|---|
+| No extents | A handle that may read would take them for holes, and return zeros |
+| Sealed extents, which the gateway opens for a conflict copy | The client chooses the attributes of a copy, and pins the chunks of its base. Not built |
+| **Masked extents** | The conflict copy of such a handle has holes in place of the base, which is still a version of the key. A comparison of bytes counts as a difference |
+
+`TestSquashedHostReadsNoFileThatItMayOnlyWrite` fails before.
+
+**Impossible:** a file that the host may execute. Its kernel runs the program from bytes that the client has read, so a
+client that can run it can copy it. The same holds for any file of another owner than root, since the host asserts users.
+
 The check of reads relies on version ids that cannot be guessed, and those of the simulated store are not random.

@@ -101,7 +101,8 @@ assert os.stat(remote + "doc").st_mtime > 2000`,
 	}
 }
 
-// A busy machine can delay a call beyond the creator's priority, so that nothing is postponed. Three files make up for it.
+// A busy machine can delay a call beyond the creator's priority, so that nothing is postponed. Three files make up for
+// it.
 func TestChangeToThePresentModeSupersedesThatOfAPausedCreator(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 2})
 	f.RunPython(newFilePrelude + fmt.Sprintf("creator = %d", f.Cluster.Hosts[0].PID()) + `

@@ -138,6 +138,7 @@ func TestNewClusterHasThePermissionsOfAnArchivedObject(t *testing.T) {
 	f.Hosts[0].RunScript("ls -l opened; chmod 755 opened")
 	f.RunTool("drain")
 	f.DeleteObject("opened/reused")
+	f.WaitForAbsence(0, "opened/reused") // A delete that is imported with the next PUT keeps the file private.
 	putArchived("opened/reused")
 	f.StartSuccessorCluster()
 	f.RequirePermissions(map[string]string{"opened/doc": "1001:1001 600", "opened/reused": "1001:1001 644"})

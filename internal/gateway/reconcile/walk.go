@@ -40,7 +40,8 @@ func (t *term) advanceWalks(ctx context.Context) error {
 		position.Directory = next.Directory
 		for _, shard := range next.MarkedShards {
 			limit := uint64(max(minShardMarkLimit, walkMarkLimit/max(len(next.MarkedShards)-1, 1)))
-			if stuckCounts[shard], err = t.waitForMoveCapacity(ctx, statemachine.ShardID(shard), limit, stuckCounts[shard]); err != nil {
+			if stuckCounts[shard], err = t.waitForMoveCapacity(ctx, statemachine.ShardID(shard), limit,
+				stuckCounts[shard]); err != nil {
 				return err
 			}
 		}
@@ -56,7 +57,9 @@ func (s *scheduler) isInLargeMove(key string) bool {
 
 // waitForMoveCapacity waits until shard has at most limit marks of ClassMove beyond stuckCount. If
 // their number stops changing, it counts them all as stuck. It returns the new stuckCount.
-func (t *term) waitForMoveCapacity(ctx context.Context, shard statemachine.ShardID, limit, stuckCount uint64) (uint64, error) {
+func (t *term) waitForMoveCapacity(
+	ctx context.Context, shard statemachine.ShardID, limit, stuckCount uint64,
+) (uint64, error) {
 	var previousCount uint64
 	for unchangedCount := 0; unchangedCount < stalledPollCount; unchangedCount++ {
 		statistics, err := keytable.GetStatistics.Call(ctx, t.leader, shard, &wire.Empty{})

@@ -22,7 +22,10 @@ func (d Defaults) InheritFrom(attributes model.Attributes) Defaults {
 	if attributes.GetPermissions() == d.Directory {
 		return d
 	}
-	return Defaults{File: attributes.GetInheritedPermissions(model.KindFile), Directory: attributes.GetInheritedPermissions(model.KindDirectory)}
+	return Defaults{
+		File:      attributes.GetInheritedPermissions(model.KindFile),
+		Directory: attributes.GetInheritedPermissions(model.KindDirectory),
+	}
 }
 
 func isMarker(object *bucket.Object) bool {
@@ -42,7 +45,9 @@ func (d Defaults) getAttributes(object *bucket.Object) (model.Kind, model.Attrib
 
 // findDefaults returns the defaults under prefix, which come from the nearest directory that has its
 // own permissions. They are not final if lookupName reports a nearer one as unknown.
-func (e *Engine) findDefaults(ctx context.Context, prefix string, lookupName NameLookup) (defaults Defaults, isFinal bool, err error) {
+func (e *Engine) findDefaults(
+	ctx context.Context, prefix string, lookupName NameLookup,
+) (defaults Defaults, isFinal bool, err error) {
 	defaults, isFinal = e.Defaults, true
 	if e.LookupName == nil {
 		return defaults, isFinal, nil
@@ -71,7 +76,8 @@ type NameLookup func(context.Context, model.Location) (model.Stat, error)
 // the worker of the marker's key, so no procedure that takes a Key may use it.
 func (e *Engine) lookupWithMetadata(ctx context.Context, location model.Location) (model.Stat, error) {
 	stat, err := e.LookupName(ctx, location)
-	if err != nil || stat.PermissionSource != model.PermissionsUnknown && stat.PermissionSource != model.PermissionsUnreadable {
+	if err != nil ||
+		stat.PermissionSource != model.PermissionsUnknown && stat.PermissionSource != model.PermissionsUnreadable {
 		return stat, err
 	}
 	for hasTried := false; ; hasTried = true {
@@ -92,7 +98,8 @@ func (e *Engine) lookupWithMetadata(ctx context.Context, location model.Location
 	}
 }
 
-// findFinalDefaults returns the defaults for the entries of directory id. They are final unless the store withholds a marker.
+// findFinalDefaults returns the defaults for the entries of directory id. They are final unless the store withholds a
+// marker.
 func (e *Engine) findFinalDefaults(ctx context.Context, id model.InodeID) (defaults Defaults, isFinal bool, err error) {
 	if e.LookupName == nil {
 		return e.Defaults, true, nil
@@ -117,13 +124,15 @@ func (e *Engine) setImportAttributes(ctx context.Context, request *keytable.Impo
 	var directory model.Stat
 	if request.Missing = object.Metadata.FindMissingAttributes(); request.Missing&protocol.SetPermissions != 0 {
 		prefix, _ := keymap.SplitKey(object.Key)
-		defaults, isFinal, err = e.findDefaults(ctx, prefix, func(ctx context.Context, location model.Location) (_ model.Stat, err error) {
-			directory, err = e.LookupName(ctx, location)
-			return directory, err
-		})
+		defaults, isFinal, err = e.findDefaults(ctx, prefix,
+			func(ctx context.Context, location model.Location) (_ model.Stat, err error) {
+				directory, err = e.LookupName(ctx, location)
+				return directory, err
+			})
 	}
 	request.Kind, request.Attributes = defaults.getAttributes(object)
-	if err == nil && isMarker(object) && object.Refusal == nil && directory.PermissionSource == model.PermissionsInherited {
+	if err == nil && isMarker(object) && object.Refusal == nil &&
+		directory.PermissionSource == model.PermissionsInherited {
 		var metadata *namespace.Metadata
 		metadata, err = e.readMarkerAttributes(ctx, object, defaults)
 		request.HasSkippedPermissions = request.Missing != metadata.Missing

@@ -137,7 +137,8 @@ func (e *Engine) readSource(ctx context.Context, key string, changed model.Inode
 	if err != nil || id == 0 {
 		return &namespace.ExportSource{}, err
 	}
-	source, err := bucketsync.GetExportSource.Call(ctx, e.Caller, id.Home(), &bucketsync.KeyLocation{Directory: id, Key: key})
+	source, err := bucketsync.GetExportSource.Call(ctx, e.Caller, id.Home(),
+		&bucketsync.KeyLocation{Directory: id, Key: key})
 	if status.Is(err, status.Stale) {
 		return nil, e.refreshForRetry(ctx, id)
 	}
@@ -211,10 +212,12 @@ func needsWrite(state keyState, source *namespace.ExportSource) bool {
 		return record.GetCurrent().Exists() && record.IsUnreferenced()
 	case record.Late != nil:
 		return true
-	case source.Sync.RefersTo(state.Name, record.Base.ID) && source.Sync.Source.ETag == record.Base.ETag && source.Sync.Change == source.Change:
+	case source.Sync.RefersTo(state.Name, record.Base.ID) && source.Sync.Source.ETag == record.Base.ETag &&
+		source.Sync.Change == source.Change:
 		return false
 	}
-	isExportInTransit := record.History != nil && record.History.Inode == source.File.Inode && record.History.Change == source.Change
+	isExportInTransit := record.History != nil && record.History.Inode == source.File.Inode &&
+		record.History.Change == source.Change
 	return record.Released || !isExportInTransit
 }
 
@@ -227,14 +230,19 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 			return status.Errorf(status.Stale, "key %q is already deleted", state.Name)
 		}
 	}
-	intent := &keytable.Intent{MarkCount: record.Mark.Count, File: source.File, Change: source.Change, Revision: stat.Revision, Size: stat.Size}
+	intent := &keytable.Intent{
+		MarkCount: record.Mark.Count, File: source.File, Change: source.Change, Revision: stat.Revision, Size: stat.Size,
+	}
 	if intent.Nonce = e.GenerateNonce(); source.File.Inode != 0 {
 		intent.ID = formatExportID(state.Name, intent.Nonce)
 	}
 	intent.Save, intent.DetachesImport = newSave(state, source), findUnorderedImport(record, source) != nil
 	describeDisplacement(intent, state, source)
 	// The commit of the intent proves that this leader was entitled to write at IssuedAt.
-	condition := bucket.Condition{ETag: record.GetCurrent().ETag, IssuedAt: e.Clock.Now(), Unconditional: failpoint.IsDisabled(failpoint.ConditionalExport)}
+	condition := bucket.Condition{
+		ETag: record.GetCurrent().ETag, IssuedAt: e.Clock.Now(),
+		Unconditional: failpoint.IsDisabled(failpoint.ConditionalExport),
+	}
 	err := e.advanceRecord(ctx, state, keytable.Transition{Intent: intent})
 	record.Intent = intent
 	record.Sequence++
@@ -297,7 +305,9 @@ func (e *Engine) finishWrite(ctx context.Context, state keyState, outcome *keyta
 	return err
 }
 
-func (e *Engine) sendWrite(ctx context.Context, state keyState, source *namespace.ExportSource, condition bucket.Condition) (keytable.Version, error) {
+func (e *Engine) sendWrite(
+	ctx context.Context, state keyState, source *namespace.ExportSource, condition bucket.Condition,
+) (keytable.Version, error) {
 	confirmTerm := func(ctx context.Context) error {
 		_, err := e.getRecord(ctx, state.Name)
 		return err
@@ -325,8 +335,9 @@ func (e *Engine) sendWrite(ctx context.Context, state keyState, source *namespac
 // NewUpload describes the export of source to key, whose current version is replaced. The caller sets its condition.
 func NewUpload(key string, source *namespace.ExportSource, nonce uint64, replaced model.VersionID) *content.Upload {
 	return &content.Upload{
-		Key: key, Snapshot: &source.Snapshot, Origin: findOrigin(source), Replaced: source.Sync.Replaced, KeepAttributes: source.NeedsMetadata,
-		Fallbacks: source.Sync.Fallbacks, EncryptionSources: source.EncryptionSources,
+		Key: key, Snapshot: &source.Snapshot, Origin: findOrigin(source), Replaced: source.Sync.Replaced,
+		KeepAttributes: source.NeedsMetadata,
+		Fallbacks:      source.Sync.Fallbacks, EncryptionSources: source.EncryptionSources,
 		UserMetadata: map[string]string{
 			ExportMetadataName:   formatExportID(key, nonce) + ":" + string(replaced),
 			authorMetadataName:   formatAuthor(&source.Sync),

@@ -42,12 +42,14 @@ func appendMissing(list, additions []model.VersionID) []model.VersionID {
 
 func (h *Hints) areKnownTo(record *keytable.Record) bool {
 	isUnknown := func(version model.VersionID) bool { return version == bucket.NullVersion || !record.Knows(version) }
-	return !h.IsForced && !h.HasOtherEvent && !slices.ContainsFunc(h.Created, isUnknown) && !slices.ContainsFunc(h.Markers, isUnknown)
+	return !h.IsForced && !h.HasOtherEvent && !slices.ContainsFunc(h.Created, isUnknown) &&
+		!slices.ContainsFunc(h.Markers, isUnknown)
 }
 
 // confirmsObject reports whether an event or a listing in h shows that object is a version of its key.
 func (h *Hints) confirmsObject(object *bucket.Object) bool {
-	return h.ListedETag != "" && object.ETag == h.ListedETag || object.Version != bucket.NullVersion && slices.Contains(h.Created, object.Version)
+	return h.ListedETag != "" && object.ETag == h.ListedETag ||
+		object.Version != bucket.NullVersion && slices.Contains(h.Created, object.Version)
 }
 
 // ImportKey returns once the effect of hints is durable: the namespace has the version that was
@@ -87,7 +89,9 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		case err != nil:
 		case isChanged:
 			e.prefetchContent(state, current)
-			request := &keytable.Import{Mode: keytable.ImportAnnounced, MayHavePredecessor: getVersionID(current) != hints.FirstVersion}
+			request := &keytable.Import{
+				Mode: keytable.ImportAnnounced, MayHavePredecessor: getVersionID(current) != hints.FirstVersion,
+			}
 			if hints.IsForced {
 				request.Mode = keytable.ImportCurrent
 			}
@@ -130,7 +134,9 @@ func (e *Engine) confirmObject(ctx context.Context, state *keyState, current *bu
 }
 
 // importCurrent handles a current version, or the absence of the key, that differs from the record.
-func (e *Engine) importCurrent(ctx context.Context, state keyState, current *bucket.Object, request *keytable.Import) error {
+func (e *Engine) importCurrent(
+	ctx context.Context, state keyState, current *bucket.Object, request *keytable.Import,
+) error {
 	late, err := e.identifyLateWrite(ctx, state, current)
 	if err != nil {
 		return err
@@ -142,7 +148,9 @@ func (e *Engine) importCurrent(ctx context.Context, state keyState, current *buc
 }
 
 // importChange makes object, which is nil for a delete, the base of its key.
-func (e *Engine) importChange(ctx context.Context, state keyState, object *bucket.Object, request *keytable.Import) (err error) {
+func (e *Engine) importChange(
+	ctx context.Context, state keyState, object *bucket.Object, request *keytable.Import,
+) (err error) {
 	if object == nil {
 		if err := e.confirmDelete(ctx, &state); err != nil {
 			return err
@@ -162,7 +170,9 @@ func (e *Engine) importChange(ctx context.Context, state keyState, object *bucke
 
 // deliverVersion imports object, or the absence of the key if object is nil. It resolves the path
 // after object was observed, so an object that was written after a rename stays at its key.
-func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *bucket.Object, request *keytable.Import) error {
+func (e *Engine) deliverVersion(
+	ctx context.Context, state keyState, object *bucket.Object, request *keytable.Import,
+) error {
 	prefix, _ := keymap.SplitKey(state.Name)
 	resolve := e.findDirectory
 	if object != nil {
@@ -173,7 +183,8 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 		return err
 	}
 	if object != nil {
-		request.Version, request.WriteTime, request.StoreTime = keytable.NewVersion(&object.ObjectRef), object.LastModified.UnixNano(), e.Store.GetTime().UnixNano()
+		request.Version, request.WriteTime, request.StoreTime = keytable.NewVersion(&object.ObjectRef),
+			object.LastModified.UnixNano(), e.Store.GetTime().UnixNano()
 		if object.IsReplica { // It can have arrived just now, so its age counts as 0.
 			request.StoreTime = request.WriteTime
 		}
@@ -203,9 +214,12 @@ func (e *Engine) deliverVersion(ctx context.Context, state keyState, object *buc
 	return nil
 }
 
-func (e *Engine) applyImport(ctx context.Context, state keyState, request *keytable.Import) (isAccepted bool, err error) {
+func (e *Engine) applyImport(
+	ctx context.Context, state keyState, request *keytable.Import,
+) (isAccepted bool, err error) {
 	isApplied, err := e.ApplyTransition(ctx, state.guardTransition(keytable.Transition{Import: request}))
-	if !isApplied || request.Directory == 0 || request.Directory.Home() == keytable.GetShard(state.Name, e.Caller.ShardCount()) {
+	if !isApplied || request.Directory == 0 ||
+		request.Directory.Home() == keytable.GetShard(state.Name, e.Caller.ShardCount()) {
 		return isApplied, err
 	}
 	answered, err := e.getRecord(ctx, state.Name)

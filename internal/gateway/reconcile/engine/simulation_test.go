@@ -21,7 +21,8 @@ var (
 	firstSeed      = flag.Uint64("first-seed", 0, "first seed of TestRandomSchedulesKeepPromises")
 	seedCount      = flag.Uint64("seed-count", 5000, "number of seeds of TestRandomSchedulesKeepPromises")
 	programLength  = flag.Int("program-length", 2, "user operations in each program of TestAllSchedulesKeepPromises")
-	deviationLimit = flag.Int("deviation-limit", 1, "faults and preemptions in each schedule of TestAllSchedulesKeepPromises")
+	deviationLimit = flag.Int("deviation-limit", 1,
+		"faults and preemptions in each schedule of TestAllSchedulesKeepPromises")
 )
 
 // regressionSeeds have failed in deeper searches. Each random simulation runs them after its range of seeds.
@@ -68,7 +69,8 @@ func checkScenario(s scenario, newChooser func() chooser) error {
 		if w.violation == nil && !isTracing {
 			break
 		} else if isTracing {
-			return fmt.Errorf("%s\nsetup %q, program %q: %w", strings.Join(w.trace[:min(len(w.trace), 600)], "\n"), s.setup, s.program, w.violation)
+			return fmt.Errorf("%s\nsetup %q, program %q: %w", strings.Join(w.trace[:min(len(w.trace), 600)], "\n"), s.setup,
+				s.program, w.violation)
 		}
 	}
 	return nil
@@ -100,8 +102,12 @@ func (c *randomChooser) chooseFault(count int, isFrequent bool) int {
 
 func generateScenario(random *rand.Rand, extraVerbs string) scenario {
 	pickOne := func(options []string) string { return options[random.IntN(len(options))] }
-	paths := strings.Fields(pickOne([]string{"a", "a b", "a d/a e/a", "d e d/a e/a", "d e d/s e/s d/s/a e/s/a d/a", "d d/a d/a/b d/a%s3object e d/%s3object"}))
-	verbs := strings.Fields(pickOne([]string{"", "rename rename", "REPEAT MULTIPART COPY", "rename rename REPEAT MULTIPART COPY"}) +
+	paths := strings.Fields(pickOne([]string{
+		"a", "a b", "a d/a e/a", "d e d/a e/a", "d e d/s e/s d/s/a e/s/a d/a", "d d/a d/a/b d/a%s3object e d/%s3object",
+	}))
+	verbs := strings.Fields(pickOne([]string{
+		"", "rename rename", "REPEAT MULTIPART COPY", "rename rename REPEAT MULTIPART COPY",
+	}) +
 		" save save remove PUT PUT DELETE chmod " + pickOne([]string{"", "mkdir list import stat"}) + " " + extraVerbs)
 	pickPath := func(isKey bool) string {
 		path := pickOne(paths)
@@ -116,7 +122,8 @@ func generateScenario(random *rand.Rand, extraVerbs string) scenario {
 	for range random.IntN(5) {
 		s.setup = append(s.setup, operation(pickOne([]string{"PUT ", "PUT ", "PUT d/"})+pickPath(true)))
 	}
-	s.setup = slices.Insert(s.setup, random.IntN(len(s.setup)+1), operation(pickOne([]string{"stat .", "list .", "import ."})))
+	s.setup = slices.Insert(s.setup, random.IntN(len(s.setup)+1),
+		operation(pickOne([]string{"stat .", "list .", "import ."})))
 	for range 2 + random.IntN(9) {
 		next := operation(pickOne(verbs))
 		isKey := next.isObjectSide()
@@ -271,7 +278,8 @@ func TestAllSchedulesKeepPromises(t *testing.T) {
 func TestAllSchedulesUnderLockKeepPromises(t *testing.T) {
 	checkAllSchedules(t, func(program []operation) scenario {
 		return scenario{
-			setup: parseProgram("list .; PUT d/a; PUT b; lock d/a"), program: slices.Concat(program, parseProgram("lock d/a; commit .")),
+			setup:    parseProgram("list .; PUT d/a; PUT b; lock d/a"),
+			program:  slices.Concat(program, parseProgram("lock d/a; commit .")),
 			settings: settings{raceWindow: defaultRaceWindow},
 		}
 	})
@@ -281,13 +289,17 @@ func TestAllSchedulesUnderLockKeepPromises(t *testing.T) {
 func TestAllSchedulesDuringReclamationKeepPromises(t *testing.T) {
 	checkAllSchedules(t, func(program []operation) scenario {
 		return scenario{
-			setup: parseProgram("list .; PUT d/a; lock d/a; rename d/a b; reclaim .; reclaim ."), program: slices.Concat(program, parseProgram("reclaim .; commit .")),
+			setup:   parseProgram("list .; PUT d/a; lock d/a; rename d/a b; reclaim .; reclaim ."),
+			program: slices.Concat(program, parseProgram("reclaim .; commit .")),
 		}
 	})
 }
 
 func checkAllSchedules(t *testing.T, makeScenario func(program []operation) scenario) {
-	operations := []operation{"save d/a", "remove d/a", "rename d/a b", "rename b d/a", "rename d e", "rename e d", "PUT d/a", "DELETE d/a", "REPEAT d/a", "MULTIPART d/a"}
+	operations := []operation{
+		"save d/a", "remove d/a", "rename d/a b", "rename b d/a", "rename d e", "rename e d", "PUT d/a", "DELETE d/a",
+		"REPEAT d/a", "MULTIPART d/a",
+	}
 	programs := [][]operation{nil}
 	for range *programLength {
 		var longer [][]operation

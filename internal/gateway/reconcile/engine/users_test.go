@@ -113,7 +113,8 @@ func (w *world) runObjectOperation(verb, source, key string) {
 	default:
 		token := w.oracle.newToken(etag)
 		w.oracle.saved[token] = true
-		if version := b.insertVersion(key, 0, token, w.oracle.getETag(token), metadata); current != nil && current.ETag == etag {
+		if version := b.insertVersion(key, 0, token, w.oracle.getETag(token), metadata); current != nil &&
+			current.ETag == etag {
 			version.exportTime = current.exportTime
 		}
 	}
@@ -178,9 +179,13 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 	case verb == "import" && isDirectory:
 		err = m.engine.NewSubtreeImport().Run(background, inode)
 	case verb == "remove":
-		_, err = runMutation(m, namespace.Remove, namespace.RemoveCommand{Request: protocol.RemoveRequest{ID: m.newID(), Location: location, IsDirectory: isDirectory}})
+		_, err = runMutation(m, namespace.Remove, namespace.RemoveCommand{
+			Request: protocol.RemoveRequest{ID: m.newID(), Location: location, IsDirectory: isDirectory},
+		})
 	case verb == "chmod":
-		request := protocol.SetAttributesRequest{ID: m.newID(), File: model.FileRef{Location: location, Inode: inode}, Mask: protocol.SetMode}
+		request := protocol.SetAttributesRequest{
+			ID: m.newID(), File: model.FileRef{Location: location, Inode: inode}, Mask: protocol.SetMode,
+		}
 		m.oracle.hasChmod = true
 		request.Attributes.Mode = file.Stat.Attributes.Mode + 1
 		_, err = runMutation(m, namespace.SetAttributes, namespace.SetAttributesCommand{Request: request})
@@ -221,7 +226,8 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 
 // findImportBefore returns the index of the import at location if that preceded uptime, and otherwise 0.
 func (m mount) findImportBefore(location model.Location, uptime int64) uint64 {
-	if entry := namespace.LoadEntry(m.simulator.NewView(location.Directory.Home()), location); entry != nil && entry.Imported != nil && entry.Imported.Uptime < uptime {
+	if entry := namespace.LoadEntry(m.simulator.NewView(location.Directory.Home()), location); entry != nil &&
+		entry.Imported != nil && entry.Imported.Uptime < uptime {
 		return entry.Imported.Index
 	}
 	return 0
@@ -234,7 +240,8 @@ func (m mount) newID() model.RequestID {
 
 // lookupPath returns the location of path, which is "." for the root, and the file there or nil.
 func (m mount) lookupPath(path string) (location model.Location, file *model.Snapshot, err error) {
-	location, file = model.RootRef.Location, &model.Snapshot{Stat: model.Stat{Inode: model.RootDirectory, Kind: model.KindDirectory}}
+	location = model.RootRef.Location
+	file = &model.Snapshot{Stat: model.Stat{Inode: model.RootDirectory, Kind: model.KindDirectory}}
 	for name := range strings.SplitSeq(path, "/") {
 		if name == "." {
 			break
@@ -259,7 +266,8 @@ func (m mount) lookupPath(path string) (location model.Location, file *model.Sna
 			return location, nil, err
 		}
 	}
-	if current := m.bucket.findVersion(path, ""); file != nil && m.oracle.foreignVersions[current] && current.token == m.bucket.readToken(file.Extents) {
+	if current := m.bucket.findVersion(path, ""); file != nil && m.oracle.foreignVersions[current] &&
+		current.token == m.bucket.readToken(file.Extents) {
 		m.oracle.imports[path] = current
 	}
 	return location, file, nil
@@ -291,14 +299,17 @@ func (m mount) saveFile(location model.Location, base *model.Snapshot, unlock *m
 		m.oracle.creations[token] = m.bucket.versionCount
 	}
 	reply, err := runMutation(m, namespace.Save, namespace.SaveCommand{Request: protocol.SaveRequest{
-		ID: m.newID(), File: model.FileRef{Location: location, Inode: base.Stat.Inode}, Base: base.Stat.Revision, BaseSize: base.Stat.Size,
-		Size: size, Writes: model.Extents{{Length: size, Data: []byte(token)}}, BaseSnapshot: base, Unlock: unlock,
+		ID: m.newID(), File: model.FileRef{Location: location, Inode: base.Stat.Inode}, Base: base.Stat.Revision,
+		BaseSize: base.Stat.Size,
+		Size:     size, Writes: model.Extents{{Length: size, Data: []byte(token)}}, BaseSnapshot: base, Unlock: unlock,
 	}})
 	m.oracle.saved[token] = err == nil && reply.Outcome != protocol.OutcomeUnlinked
 	return err
 }
 
-func runMutation[Command any](m mount, operation statemachine.Command[Command, namespace.Result], command Command) (*protocol.FileReply, error) {
+func runMutation[Command any](
+	m mount, operation statemachine.Command[Command, namespace.Result], command Command,
+) (*protocol.FileReply, error) {
 	origin, id, location := any(&command).(namespace.Mutation).GetHeader()
 	*origin = namespace.Origin{Host: hostName, NamesChecked: true}
 	for {

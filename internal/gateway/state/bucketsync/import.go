@@ -24,7 +24,10 @@ func (keyTablePeer) ApplyImport(txn *statemachine.Txn, request *keytable.Import)
 	return importVersion(txn, directory, location, entry, request)
 }
 
-func importVersion(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry, request *keytable.Import) bool {
+func importVersion(
+	txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry,
+	request *keytable.Import,
+) bool {
 	if entry != nil && entry.State == namespace.EntryBusy {
 		return false
 	}
@@ -32,7 +35,8 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 	isFile := request.Version.Exists() && (!isMarkerKey || request.Version.Size > 0)
 	if request.Mode.IsRecovery() {
 		if isFile && isMarkerKey && request.Mode == keytable.ImportRestored && !entry.IsVisible() && txn.ClusterVersion >= 3 {
-			importMarker(txn, directory, request, false) // The body takes the key, so no export would release the marker's former one.
+			// The body takes the key, so no export would release the marker's former one.
+			importMarker(txn, directory, request, false)
 		}
 		if isFile {
 			recoverVersion(txn, directory, location, entry, request)
@@ -50,7 +54,8 @@ func importVersion(txn *statemachine.Txn, directory *namespace.Directory, locati
 	}
 	formerSource, replacesOtherFile := findFormerSource(entry, request), hasOtherFileAtKey(txn, entry, request)
 	if isFile && entry.IsVisible() && entry.Stat.Kind == request.Kind {
-		entry.RestrictSkippedPermissions(txn, &request.Attributes, request.Skipped, entry.Sync.RefersTo(request.Key, request.Previous))
+		entry.RestrictSkippedPermissions(txn, &request.Attributes, request.Skipped,
+			entry.Sync.RefersTo(request.Key, request.Previous))
 	}
 	if entry.IsVisible() && !entry.Unsaved {
 		if isFile {
@@ -110,8 +115,10 @@ func replaceContent(
 		namespace.DestroyEntry(txn, entry)
 		entry = nil
 	}
-	wasVisible, hasUnreadPredecessor := entry.IsVisible(), replacesMovedFile || mayReplaceUnreadObject(directory, entry, request)
-	keepsPermissions := wasVisible && (!entry.NeedsMetadata || entry.Sync.KeepsPermissions) || attributes.GetPermissions() != request.Attributes.GetPermissions()
+	wasVisible := entry.IsVisible()
+	hasUnreadPredecessor := replacesMovedFile || mayReplaceUnreadObject(directory, entry, request)
+	keepsPermissions := wasVisible && (!entry.NeedsMetadata || entry.Sync.KeepsPermissions) ||
+		attributes.GetPermissions() != request.Attributes.GetPermissions()
 	isRevived := entry != nil && !wasVisible
 	if entry == nil {
 		if !directory.Listed && !keytable.HasRecord(txn, request.Key) {
@@ -122,9 +129,12 @@ func replaceContent(
 			entry.Stat.PermissionSource = model.PermissionsInherited
 		}
 	}
-	object, sync := request.Version.MakeRef(request.Key), namespace.EntrySync{HasUnreadPredecessor: hasUnreadPredecessor || request.HasSkippedPermissions}
-	if isRead := request.Mode != keytable.ImportListed && request.Mode != keytable.ImportTrusted; isRead && !inheritsPermissions(request) {
-		sync.HasStatedPermissions = request.Missing&protocol.SetPermissions == 0 && !request.NeedsMetadata && !request.HasSkippedPermissions
+	object := request.Version.MakeRef(request.Key)
+	sync := namespace.EntrySync{HasUnreadPredecessor: hasUnreadPredecessor || request.HasSkippedPermissions}
+	if isRead := request.Mode != keytable.ImportListed && request.Mode != keytable.ImportTrusted; isRead &&
+		!inheritsPermissions(request) {
+		sync.HasStatedPermissions = request.Missing&protocol.SetPermissions == 0 && !request.NeedsMetadata &&
+			!request.HasSkippedPermissions
 	} else if isRead && wasVisible && entry.NeedsMetadata && !request.IsUnreadable {
 		sync.InheritingImportCount = entry.Sync.InheritingImportCount + 1
 	}
@@ -144,8 +154,10 @@ func replaceContent(
 	entry.Change++
 	sync.Source, sync.PermissionChange = object, entry.Sync.PermissionChange
 	entry.Stat.Attributes, entry.Sync = attributes, sync
-	isUnchecked := (request.NeedsMetadata || request.Mode == keytable.ImportAnnounced && !directory.Listed) && (!wasVisible || entry.NeedsMetadata)
-	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked || hasUnreadPredecessor || request.IsUnreadable
+	isUnchecked := (request.NeedsMetadata || request.Mode == keytable.ImportAnnounced && !directory.Listed) &&
+		(!wasVisible || entry.NeedsMetadata)
+	entry.NeedsMetadata = request.Mode == keytable.ImportListed || request.Mode == keytable.ImportTrusted || isUnchecked ||
+		hasUnreadPredecessor || request.IsUnreadable
 	if request.IsUnreadable || hasUnreadPredecessor && txn.ClusterVersion >= 3 {
 		entry.Sync.IsUnreadable, entry.Sync.KeepsPermissions = request.IsUnreadable, keepsPermissions
 	}
@@ -184,7 +196,8 @@ func hasOtherFileAtKey(txn *statemachine.Txn, entry *namespace.Entry, request *k
 	return entry.Sync.Source == nil || entry.Sync.Source.Key != request.Key
 }
 
-// mayReplaceUnreadObject reports whether request can depend on permissions that no gateway has read. replaced may be nil.
+// mayReplaceUnreadObject reports whether request can depend on permissions that no gateway has read. replaced may be
+// nil.
 func mayReplaceUnreadObject(directory *namespace.Directory, replaced *namespace.Entry, request *keytable.Import) bool {
 	switch {
 	case request.Mode == keytable.ImportListed, request.Mode == keytable.ImportTrusted && request.MayHavePredecessor:
@@ -198,7 +211,10 @@ func mayReplaceUnreadObject(directory *namespace.Directory, replaced *namespace.
 }
 
 // recoverVersion stores a shadowed version as a file that needs an export.
-func recoverVersion(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry, request *keytable.Import) {
+func recoverVersion(
+	txn *statemachine.Txn, directory *namespace.Directory, location model.Location, entry *namespace.Entry,
+	request *keytable.Import,
+) {
 	if request.Mode == keytable.ImportRestored && !entry.IsVisible() {
 		restored := replaceContent(txn, directory, location, entry, request, false)
 		namespace.CommitChange(txn, directory, restored, namespace.BucketAuthor)
@@ -213,9 +229,13 @@ func recoverVersion(txn *statemachine.Txn, directory *namespace.Directory, locat
 
 // resolveImportedAttributes returns the attributes that request gives to the name at location.
 // replaced is the entry there, or nil. hasPrevious reports whether those of the name's previous file are known.
-func resolveImportedAttributes(txn *statemachine.Txn, directory *namespace.Directory, location model.Location, replaced *namespace.Entry, request *keytable.Import) (_ model.Attributes, hasPrevious bool) {
+func resolveImportedAttributes(
+	txn *statemachine.Txn, directory *namespace.Directory, location model.Location, replaced *namespace.Entry,
+	request *keytable.Import,
+) (_ model.Attributes, hasPrevious bool) {
 	var previous *model.Attributes
-	if replaced != nil && replaced.Stat.Kind == request.Kind && (!replaced.NeedsMetadata || replaced.Sync.KeepsPermissions) {
+	if replaced != nil && replaced.Stat.Kind == request.Kind &&
+		(!replaced.NeedsMetadata || replaced.Sync.KeepsPermissions) {
 		previous = &replaced.Stat.Attributes
 		if request.Previous != "" && !request.Mode.IsRecovery() {
 			previous = new(replaced.GetKeyAttributes())

@@ -28,7 +28,9 @@ func addSubdirectories(txn *statemachine.Txn, batch *SubdirectoryBatch) (*namesp
 	return list, nil
 }
 
-func addSubdirectory(txn *statemachine.Txn, batch *SubdirectoryBatch, subdirectory Subdirectory) (model.InodeID, error) {
+func addSubdirectory(
+	txn *statemachine.Txn, batch *SubdirectoryBatch, subdirectory Subdirectory,
+) (model.InodeID, error) {
 	prefix, component := keymap.SplitKey(subdirectory.Prefix[:len(subdirectory.Prefix)-1])
 	parent, err := getPrefixDirectory(txn, subdirectory.Parent, prefix)
 	if err != nil {
@@ -89,7 +91,8 @@ func addSubdirectory(txn *statemachine.Txn, batch *SubdirectoryBatch, subdirecto
 	namespace.PutEntry(txn, entry)
 	if isKnownAbsent {
 		namespace.TouchDirectory(txn, parent, entry)
-		namespace.PruneDeferred.Send(txn, entry.Stat.Inode.Home(), new(entry.GetRef())) // the key can be deleted before its import
+		// the key can be deleted before its import
+		namespace.PruneDeferred.Send(txn, entry.Stat.Inode.Home(), new(entry.GetRef()))
 	} else {
 		namespace.RecordListedEntry(txn, parent, entry)
 	}
@@ -136,14 +139,19 @@ func applyListings(txn *statemachine.Txn, batch *ListingBatch) (*wire.Empty, err
 }
 
 // adoptObjects imports those of objects whose keys are new to the key table. They are in key order.
-func adoptObjects(txn *statemachine.Txn, directory *namespace.Directory, batch *ListingBatch, objects []ListedObject) (hasAdopted bool, err error) {
+func adoptObjects(
+	txn *statemachine.Txn, directory *namespace.Directory, batch *ListingBatch, objects []ListedObject,
+) (hasAdopted bool, err error) {
 	first, last := objects[0].Component, objects[len(objects)-1].Component
 	keys, err := keytable.ReadListedRange(txn, directory.Prefix+first, directory.Prefix+last, batch.Generation)
 	if err != nil {
 		return false, err
 	}
 	areNamesFree := !directory.Sync.HasHadEntry || !namespace.HasEntryBetween(txn, directory.ID, first, last)
-	request := keytable.Import{Directory: directory.ID, Mode: keytable.ImportListed, StoreTime: batch.StoreTime, Kind: model.KindFile, Attributes: batch.Attributes}
+	request := keytable.Import{
+		Directory: directory.ID, Mode: keytable.ImportListed, StoreTime: batch.StoreTime, Kind: model.KindFile,
+		Attributes: batch.Attributes,
+	}
 	for _, object := range objects {
 		request.Key, request.Version, request.WriteTime = directory.Prefix+object.Component, object.Version, object.WriteTime
 		request.Attributes.ModifyTime, request.Attributes.AccessTime = object.WriteTime, object.WriteTime
@@ -176,7 +184,8 @@ func getCheckpoint(view *statemachine.View, query *ImportCheckpoint) (*ImportChe
 func setMetadata(txn *statemachine.Txn, batch *MetadataBatch) (*wire.Empty, error) {
 	for _, metadata := range batch.Entries {
 		entry := namespace.LoadReferencedEntry(txn, metadata.File)
-		if entry == nil || !entry.NeedsMetadata || uint64(entry.Stat.Revision-metadata.Revision) > entry.Sync.InheritingImportCount {
+		if entry == nil || !entry.NeedsMetadata ||
+			uint64(entry.Stat.Revision-metadata.Revision) > entry.Sync.InheritingImportCount {
 			continue
 		}
 		if entry.IsUnverified() && !metadata.IsUnreadable {

@@ -15,7 +15,8 @@ func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request
 	if source := marker.Sync.Source; source != nil && source.Key != request.Key {
 		namespace.ReleaseSource(txn, marker)
 	}
-	if !request.Version.Exists() && request.IsRacing && marker.Change > 0 { // a late delete of the gateway can have removed it
+	// a late delete of the gateway can have removed it
+	if !request.Version.Exists() && request.IsRacing && marker.Change > 0 {
 		marker.Sync.Source = nil
 		namespace.CommitChange(txn, directory, marker, namespace.Author{})
 		return
@@ -31,8 +32,11 @@ func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request
 	marker.Change++
 	// A marker without permissions is copied as it is when its directory moves.
 	marker.Stat.Attributes = request.Attributes
-	marker.NeedsMetadata = request.Mode == keytable.ImportListed || request.Missing&protocol.SetPermissions != 0 || request.HasSkippedPermissions
-	marker.Sync = namespace.EntrySync{Source: request.Version.MakeRef(request.Key), Change: marker.Change, HasUnreadPredecessor: request.MayHavePredecessor}
+	marker.NeedsMetadata = request.Mode == keytable.ImportListed || request.Missing&protocol.SetPermissions != 0 ||
+		request.HasSkippedPermissions
+	marker.Sync = namespace.EntrySync{
+		Source: request.Version.MakeRef(request.Key), Change: marker.Change, HasUnreadPredecessor: request.MayHavePredecessor,
+	}
 	namespace.PutEntry(txn, marker)
 	if request.Mode != keytable.ImportListed && (!request.NeedsMetadata || request.IsUnreadable) {
 		namespace.DeliverMarker(txn, directory, marker, metadata)
@@ -95,7 +99,8 @@ func mergeShadowedMarker(entry *namespace.Entry, marker *namespace.Metadata) {
 // The listing has then overtaken the event of the marker, which no longer causes an import.
 func requestMarkerAttributes(txn *statemachine.Txn, directory *model.FileRef) {
 	entry := namespace.LoadReferencedEntry(txn, *directory)
-	if entry != nil && entry.State == namespace.EntryLive && !entry.NeedsMetadata && entry.Stat.PermissionSource == model.PermissionsInherited {
+	if entry != nil && entry.State == namespace.EntryLive && !entry.NeedsMetadata &&
+		entry.Stat.PermissionSource == model.PermissionsInherited {
 		entry.NeedsMetadata = true
 		namespace.PutEntry(txn, entry)
 		txn.Emit(namespace.DirectoryChanged{Inode: entry.Stat.Inode})
@@ -164,7 +169,8 @@ func applyCorrection(txn *statemachine.Txn, correction *namespace.Correction) {
 	var entries []*namespace.Entry
 	visitCount := 0
 	namespace.ScanChangedEntries(txn, directory.ID, correction.WriteTime, func(at model.Location, value []byte) bool {
-		if stat := namespace.DecodeEntryHeader(value).Stat; stat.PermissionSource == model.PermissionsInherited && stat.ChangeTime >= correction.WriteTime {
+		if stat := namespace.DecodeEntryHeader(value).Stat; stat.PermissionSource == model.PermissionsInherited &&
+			stat.ChangeTime >= correction.WriteTime {
 			entries = append(entries, namespace.DecodeEntry(at, value))
 		}
 		visitCount++

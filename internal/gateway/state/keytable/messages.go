@@ -9,9 +9,10 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple KeyQuery RecordReply Transition LateWrite Outcome TransitionBatch TransitionResults Import ImportBatch ImportResult ImportResults
-//msgp:vartuple Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion RangeReply Reclamation PrefixPage Statistics
-//msgp:vartuple SkippedVersions DirectWrite ShadowedMarker DirectoryRecordStep
+//msgp:vartuple KeyQuery RecordReply Transition LateWrite Outcome TransitionBatch TransitionResults Import ImportBatch
+//msgp:vartuple ImportResult ImportResults Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion
+//msgp:vartuple RangeReply Reclamation PrefixPage Statistics SkippedVersions DirectWrite ShadowedMarker
+//msgp:vartuple DirectoryRecordStep
 //msgp:replace statemachine.ShardID with:uint32
 //msgp:replace protocol.AttributeMask with:uint8
 //msgp:replace Class with:uint8
@@ -160,11 +161,13 @@ type Import struct {
 	IsUnreadable bool
 	// Writer is determined only if the key has no base.
 	Writer Writer
-	// HasSkippedPermissions means that Missing omits permissions that only an older version states, which no import has read.
+	// HasSkippedPermissions means that Missing omits permissions that only an older version states, which no import has
+	// read.
 	HasSkippedPermissions bool
 	// Skipped is set if versions that were found above Previous supply them.
 	Skipped *SkippedVersions
-	// FollowsDelete means that a delete marker lies between Previous and Version. It is determined only if Missing has a permission.
+	// FollowsDelete means that a delete marker lies between Previous and Version. It is determined only if Missing has a
+	// permission.
 	FollowsDelete bool
 	// StoredPermissions, if set, are those that Version has without its older versions. An import whose file they would
 	// expose is refused.

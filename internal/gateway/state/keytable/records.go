@@ -7,8 +7,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Version Record Mark Intent Delivery History Deletion AbandonedWrite ExportedSave LastImport Owner DisplacedVersion
-//msgp:vartuple FormerSave
+//msgp:vartuple Version Record Mark Intent Delivery History Deletion AbandonedWrite ExportedSave LastImport
+//msgp:vartuple Owner DisplacedVersion FormerSave
 
 // Version is an object version without its key. The zero Version means that the key is absent.
 type Version struct {
@@ -89,13 +89,15 @@ type Owner struct {
 
 // LastImport is the last object write of a key. It outlives exports, and the deletes of the gateway.
 type LastImport struct {
-	// Stamp is that of the Import. It is empty if the object was empty, was deleted by an object client, or has a conflict copy.
+	// Stamp is that of the Import. It is empty if the object was empty, was deleted by an object client, or has a conflict
+	// copy.
 	Stamp []byte
 	// Version is not stored while it is the ID of Record.Base.
 	Version model.VersionID
 	// Generation is set only in rows of cluster versions 1 and 2.
 	Generation uint64
-	// IsDetached means that the key has since had a file whose name lacked Stamp, so that its readers did not learn Stamp's index.
+	// IsDetached means that the key has since had a file whose name lacked Stamp, so that its readers did not learn
+	// Stamp's index.
 	IsDetached bool
 }
 
@@ -221,6 +223,7 @@ type ExportedSave struct {
 	StoreTime int64
 	NextAge   time.Duration
 	DueUptime int64
-	// MayOverlapUpload means that the export was a multipart upload, and that one of an object client can have begun during it.
+	// MayOverlapUpload means that the export was a multipart upload, and that one of an object client can have begun
+	// during it.
 	MayOverlapUpload bool
 }

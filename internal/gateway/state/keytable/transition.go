@@ -31,7 +31,8 @@ func (t table) applyTransitions(txn *statemachine.Txn, batch *TransitionBatch) (
 			continue
 		}
 		isExpired := transition.Import != nil && isObservationExpired(transition.Generation, generation)
-		if isExpired || record.Sequence != transition.Sequence || record.Delivery != nil || (record.Intent != nil) != (transition.Outcome != nil) {
+		if isExpired || record.Sequence != transition.Sequence || record.Delivery != nil ||
+			(record.Intent != nil) != (transition.Outcome != nil) {
 			continue
 		}
 		switch {
@@ -95,7 +96,9 @@ func (t table) beginImport(txn *statemachine.Txn, key string, record *Record, re
 		request.MayBeRacing, request.IsRacing = true, request.IsRacing || txn.ClusterVersion < 4
 	}
 	record.attributeMarkerDelete(request)
-	delivery := Delivery{Version: request.Version, IsRecovery: request.Mode.IsRecovery(), IsUnseen: request.Mode == ImportUnseen}
+	delivery := Delivery{
+		Version: request.Version, IsRecovery: request.Mode.IsRecovery(), IsUnseen: request.Mode == ImportUnseen,
+	}
 	delivery.KeepsSave = request.HasSameBytes && !request.IsRacing && !request.MayBeRacing
 	record.Sequence++
 	switch {
@@ -199,7 +202,9 @@ func finishWrite(txn *statemachine.Txn, key string, record *Record, outcome *Out
 			markers = []model.VersionID{outcome.Version.ID}
 		}
 		for _, marker := range markers {
-			deletion := Deletion{Marker: hashVersion(marker), Replaced: hashVersion(record.GetCurrent().ID), IsInferred: isInferred}
+			deletion := Deletion{
+				Marker: hashVersion(marker), Replaced: hashVersion(record.GetCurrent().ID), IsInferred: isInferred,
+			}
 			record.History.addDeletion(txn, deletion)
 		}
 		record.setBase(Version{})

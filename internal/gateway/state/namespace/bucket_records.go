@@ -9,7 +9,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple EntrySync FormerFile DirectorySync PrefixOrder PrefixUpdate ExportSource DirectoryList Metadata DirectoryPage
+//msgp:vartuple EntrySync FormerFile DirectorySync PrefixOrder PrefixUpdate ExportSource DirectoryList
+//msgp:vartuple Metadata DirectoryPage
 //msgp:vartuple DirectoryRecords UncheckedPrefix DirectoryMove FormerPath OriginalBase PermissionChange
 //msgp:replace model.User with:uint32
 //msgp:replace keytable.Writer with:uint8
@@ -31,7 +32,8 @@ type EntrySync struct {
 	SourceIsFirstExtent bool
 	// User made the last file-side change, on Host.
 	User model.User
-	// HasUnreadPredecessor means, in an entry that needs metadata, that an older version than Source can have its permissions.
+	// HasUnreadPredecessor means, in an entry that needs metadata, that an older version than Source can have its
+	// permissions.
 	HasUnreadPredecessor bool
 	// ImportedSource is the imported Source of an entry that needs metadata, once a directory move has copied it.
 	ImportedSource *model.ObjectRef
@@ -42,7 +44,8 @@ type EntrySync struct {
 	HasStatedPermissions bool
 	// IsUnreadable means, in an entry that needs metadata, that the last attempt to read it failed.
 	IsUnreadable bool
-	// KeepsPermissions means, in an entry that needs metadata, that it has the permissions of the file that Source replaced.
+	// KeepsPermissions means, in an entry that needs metadata, that it has the permissions of the file that Source
+	// replaced.
 	KeepsPermissions bool
 	// PathImportIndex is the protocol.LastRead.PathImportIndex of the process that gave the inode its path.
 	PathImportIndex *uint64
@@ -52,11 +55,14 @@ type EntrySync struct {
 	Move *DirectoryMove
 	// UncheckedRename is the last rename whose check for deletes failed. For a file its Prefix is the whole key.
 	UncheckedRename *UncheckedPrefix
-	// FormerSource is, in an entry that needs metadata, the unread version at another key that Source replaced during a move.
+	// FormerSource is, in an entry that needs metadata, the unread version at another key that Source replaced during a
+	// move.
 	FormerSource *model.ObjectRef
-	// Fallbacks supply what Replaced lacks, in this order. They are left by renames and replacements that had no export of their own.
+	// Fallbacks supply what Replaced lacks, in this order. They are left by renames and replacements that had no export of
+	// their own.
 	Fallbacks []model.ObjectRef
-	// OriginalKey is that of the name that a conflict copy has lost, until its export has inherited the metadata of that name.
+	// OriginalKey is that of the name that a conflict copy has lost, until its export has inherited the metadata of that
+	// name.
 	OriginalKey string
 	// OriginalBase is set with OriginalKey if the copy is a save, and describes the version that it was made from.
 	OriginalBase *OriginalBase
@@ -83,7 +89,8 @@ type PermissionChange struct {
 	Time int64
 }
 
-// OriginalBase identifies a version by what a save knows of its base. IsReplaced means that an object write has followed it.
+// OriginalBase identifies a version by what a save knows of its base. IsReplaced means that an object write has
+// followed it.
 type OriginalBase struct {
 	Size       uint64
 	IsReplaced bool
@@ -145,7 +152,8 @@ type DirectorySync struct {
 	VacantWriteOwner model.InodeID
 	// UncheckedPrefixes has the newest first.
 	UncheckedPrefixes []UncheckedPrefix
-	// Move is the last rename of the directory or an ancestor. IsMovePending is set until the walk has applied it to every file.
+	// Move is the last rename of the directory or an ancestor. IsMovePending is set until the walk has applied it to every
+	// file.
 	Move          *DirectoryMove
 	IsMovePending bool
 	// FormerPrefix is the Prefix before a pending Move.
@@ -156,10 +164,12 @@ type DirectorySync struct {
 	HasLateNames bool
 }
 
-// UncheckedPrefix says that a directory had Prefix when it or an ancestor was renamed without a complete check for deleted keys.
+// UncheckedPrefix says that a directory had Prefix when it or an ancestor was renamed without a complete check for
+// deleted keys.
 type UncheckedPrefix struct {
 	Prefix string
-	// RenameTime is a whole second of the store's clock, in Unix nanoseconds, between the start of the call and its effect.
+	// RenameTime is a whole second of the store's clock, in Unix nanoseconds, between the start of the call and its
+	// effect.
 	RenameTime int64
 }
 
@@ -187,7 +197,8 @@ type ExportSource struct {
 	Snapshot      model.Snapshot
 	Sync          EntrySync
 	NeedsMetadata bool
-	// Began, FirstMove and Writer are those of a file that is not a conflict copy. Superseded is the object write that it has been ordered against.
+	// Began, FirstMove and Writer are those of a file that is not a conflict copy. Superseded is the object write that it
+	// has been ordered against.
 	Began      *Stamp
 	Superseded *Stamp
 	// RenameTimes are those of each UncheckedPrefix under which the file had the key of Sync.Source.

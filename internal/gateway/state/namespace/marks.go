@@ -13,7 +13,8 @@ func onEntryChanged(txn *statemachine.Txn, directory *Directory, entry *Entry, w
 	entry.Sync.setAuthor(writer)
 	stampEdit(txn, entry, nil)
 	switch {
-	case entry.Stat.Kind == model.KindFile && entry.Stat.Size == 0 && entry.Sync.Source == nil && entry.location.Name != "":
+	case entry.Stat.Kind == model.KindFile && entry.Stat.Size == 0 && entry.Sync.Source == nil &&
+		entry.location.Name != "":
 		key := directory.GetKey(entry.location.Name, model.KindFile)
 		keytable.SendNotices(txn, keytable.Notice{Key: key, Directory: directory.ID, IsPlaceholder: true})
 	case !entry.IsDirectory():
@@ -30,7 +31,8 @@ func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, w
 	if entry.IsDirectory() {
 		PrefixUpdated.Send(txn, entry.Stat.Inode.Home(), MakePrefixUpdate(directory, entry))
 	} else if !entry.Unsaved {
-		if txn.ClusterVersion >= 3 && entry.Sync.HasExported(directory.GetKey(entry.location.Name, model.KindFile), entry.Change) {
+		if txn.ClusterVersion >= 3 &&
+			entry.Sync.HasExported(directory.GetKey(entry.location.Name, model.KindFile), entry.Change) {
 			entry.Change++ // The file has returned to its key, which can have had another version since.
 		}
 		MarkName(txn, directory, entry.location.Name)
@@ -105,7 +107,9 @@ func ReleaseSource(txn *statemachine.Txn, entry *Entry) {
 func releaseRemovedSource(txn *statemachine.Txn, entry *Entry, cause removalCause) {
 	if source := entry.Sync.Source; source != nil {
 		// A link and an unlink can form a rename.
-		notice := keytable.Notice{Key: source.Key, Released: source.Version, IsUnlinked: cause == byUnlink && entry.Stat.ExtraLinkCount == 0}
+		notice := keytable.Notice{
+			Key: source.Key, Released: source.Version, IsUnlinked: cause == byUnlink && entry.Stat.ExtraLinkCount == 0,
+		}
 		if !notice.IsUnlinked {
 			notice.Owner = entry.GetSourceOwner()
 			AwaitSuccessor(txn, &notice, entry.GetRef(), source.Size)
