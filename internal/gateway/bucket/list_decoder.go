@@ -150,3 +150,22 @@ func decodePage(body []byte, prefix string) (*Page, error) {
 	}
 	return page, scanner.err
 }
+
+// scanCopyETag returns the ETag in the response of CopyObject, or "" if that is not in the subset of xmlScanner.
+// encoding/xml took 2.4% of the CPU time of a directory move for it.
+func scanCopyETag(body []byte) (etag string) {
+	const root = "CopyObjectResult"
+	_, document, _ := strings.Cut(string(body), "<"+root)
+	_, document, _ = strings.Cut(document, ">")
+	scanner := xmlScanner{remaining: document}
+	scanner.scanContent(root, func(name string) bool {
+		if name == "ETag" {
+			etag = scanner.scanText(name)
+		}
+		return name == "ETag"
+	})
+	if scanner.err != nil {
+		return ""
+	}
+	return etag
+}

@@ -127,6 +127,9 @@ func (c *Client) Copy(
 	var result struct{ ETag string }
 	response, err := c.sendWrite(ctx, request, condition)
 	if err == nil {
+		result.ETag = scanCopyETag(response.body)
+	}
+	if err == nil && result.ETag == "" {
 		err = decodeXML(request, response, &result)
 	}
 	if err != nil {
