@@ -33,4 +33,14 @@ The first test build also left the records with over 14 fields unchanged, which 
 ## Checks
 
 With both fixes, one run of `verify --upgrade-binary` with `gateway-kill`, `gateway-power-loss`, `host-takeover` and `host-takeover-kill`, three gateways and a state limit of 1 KiB
-had 17,254 operations, 17 faults and upgrade steps, no failed operation and no violation. No longer campaign was run.
+had 17,254 operations, 17 faults and upgrade steps, no failed operation and no violation.
+
+A tester's lost record had shown old content for about 1 s. To find it, 24 more runs used `36d97cb7` and its next
+version, two at a time on 4 overloaded cores. None had a stale read.
+
+| Seeds | Other faults | Operations | Finds |
+|---|---|---|---|
+| 61000 to 61011 | `gateway-restart`, `host-takeover` | 322,796 | [A needless conflict copy](../bugs/takeover-forgot-import-order.md). A false loss: the checker lacked the rename of a newer file in a save with a backup |
+| 62000 to 62011 | All | 309,036 | Seed 62011: a PUT below a renamed directory's old prefix, whose event was lost, was missing on a mount 60 s after the faults. The load average was 170; the cause is not proven |
+
+Reading the code found [one stale answer of that length](../bugs/pruned-directory-cached.md), about a directory.

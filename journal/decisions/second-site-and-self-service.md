@@ -13,7 +13,7 @@
 | Revoked certificates are valid again | `ownership transfer` first repeats the revocations that the bucket has | A list in the export would be as old as the export |
 
 Between `init` and the transfer, a revoked administrator can still connect. The new site learns of a holder only at its next renewal check, so `certificate list`
-is incomplete until each host has mounted. The test moves a cluster on the same bucket while a host saves. A replica was not tested, since the simulated store has no replication.
+is incomplete until each host has mounted. The test moves a cluster on the same bucket while a host saves. A second test kills the first site under saves and PUTs, and continues on another store, to which the test copies versions late and with new ids.
 
 ## Self-service
 
@@ -25,7 +25,19 @@ The sync state comes from the entry, without a request to the bucket. It is in t
 A viewer is a role and not an administrator with `read_only`: each method names its roles, so a new method is closed to viewers by default. Queries of the state are
 listed one by one, because some return a small file's bytes.
 
+## The directory of a move
+
+Walks name subdirectories, and end long before the copies. Removing the common suffix of an old and a new key would name
+`archive/` for `mv claims/2026 archive/`. So `status` samples queued keys, and follows each path to the last directory
+whose record has another move than its parent's. That needs no stored state.
+
+## Replicas that are behind
+
+On 10 gateways at 1x, `status` said `degraded` without any fault, because a follower had to be within one tick of 100 ms
+and to apply within 0.5 s. The limits are now 2 to 4 s and 1.5 s. `node wait` still requires that each replica has
+applied what its leader had when the check began.
+
 ## Not done
 
-The status page names a move's directory only while its keys are being queued. The retention of retained copies is a lifecycle rule or `resolve-all --older-than`,
+The retention of retained copies is a lifecycle rule or `resolve-all --older-than`,
 because the gateways have no permission to change the bucket's lifecycle. The dashboard was checked for valid JSON and existing metrics, and not opened in Grafana.
