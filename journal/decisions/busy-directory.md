@@ -29,8 +29,21 @@ Counting every event once for each directory was rejected. With a backlog in the
 
 With the HEADs of 6,000 keys of one directory held, a PUT elsewhere was visible after 31 s before, once the feed was stale and the lookup asked the bucket. Now it takes 0.11 to 0.16 s. One run each, with all three changes; they were not measured alone.
 
+## A lag for each directory
+
+After 30 s of backlog the directory's whole shard was stale. Its other directories checked the bucket, and no host on
+any shard got a page or a renewal of its directory leases.
+
+An event that the queue delivered in time and that is over 30 s old now counts for its directory alone. Gateways share
+up to 8 such prefixes through the sender of canaries, as they share the lags of shards. A further one makes its shard
+stale, as before. The stale directory is the deepest existing one on the prefix, since that is where a host would miss a
+name. Its ancestors are not, because the root is on every path.
+
+With the imports of one directory held for 45 s, 200 lookups in another directory of the same shard sent 201 HEADs
+before, and fewer than 100 now (`TestOnlyTheDirectoryWithAnImportBacklogChecksTheBucket`). Without a backlog a lookup
+pays one atomic load and one reading of the clock.
+
 ## Not covered
 
-- After 30 s of backlog the directory's whole shard is stale, so lookups there and below check the bucket, and hosts renew directory leases only through lookups. A lag for each directory needs a table that all gateways share.
 - Refused events stay in flight, of which Amazon SQS permits 120,000.
 - If the backlog is due to CPU, the gateway receives no events until it has shrunk.

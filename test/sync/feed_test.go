@@ -226,3 +226,28 @@ func TestImportBacklogOfOneDirectoryDelaysNoOther(t *testing.T) {
 		return err
 	})
 }
+
+func TestOnlyTheDirectoryWithAnImportBacklogChecksTheBucket(t *testing.T) {
+	const backlogCount, otherCount = 2000, 200
+	arguments := []string{"--eager-import-rate=1000000", "--shards=1", "--check-rate=1"}
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: arguments})
+	f.Hosts[0].RunScript(fmt.Sprintf("mkdir busy other; for i in {1..%d}; do echo > other/$i; done", otherCount))
+	f.ImportObject("busy/doc", "old")
+	f.RunTool("sync", f.Directory)
+	f.ApplyToGateways(control.Rule{
+		Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "busy/scan",
+	})
+	err := bench.RunParallel(t.Context(), "uploading", 32, backlogCount, func(_, index int) error {
+		_, err := f.Bucket.PutObject(t.Context(), fmt.Sprint("busy/scan", index), []byte("scan"))
+		return err
+	})
+	require.NoError(t, err)
+	time.Sleep(2 * time.Second) // The directory refuses events once an import has waited for 1 s.
+	f.PutObject("busy/doc", "new")
+	// No earlier read may schedule a check for lost events. The lag is sampled when an event returns, every 10 s.
+	time.Sleep(45 * time.Second)
+	f.Hosts[0].RunScript("test $(cat busy/doc) = new")
+	countHeads := f.StartRequestCounter("HeadObject")
+	f.Hosts[0].RunScript(fmt.Sprintf("for i in {1..%d}; do test -f other/$i; done", otherCount))
+	require.Less(t, countHeads(), otherCount/2)
+}

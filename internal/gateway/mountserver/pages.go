@@ -44,7 +44,8 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 		return refusal, err
 	}
 	isRecalling := len(c.term.recalls.listRecalls(model.Location{Directory: page.Lease.Directory})) > 0
-	if isRecalling || c.term.closes.isExpectedIn(page.Lease.Directory) {
+	needsCheck := c.Syncer.NeedsCheck(model.Location{Directory: page.Lease.Directory})
+	if isRecalling || needsCheck || c.term.closes.isExpectedIn(page.Lease.Directory) {
 		c.term.leader.ReleaseReadLease(lease)
 		return &protocol.Page{}, nil
 	}

@@ -125,8 +125,10 @@ func (s *Service) finishEvent(event *bucket.Event, result HintResult) error {
 		s.health.Feed.RecordEvent(sampleName, event.Time)
 		age := s.bucket.GetTime().Sub(event.Time)
 		s.health.Feed.RecordStartupEvent(event.Key, age)
-		if !event.Time.IsZero() {
-			s.health.Feed.RecordShardEvent(keytable.GetShard(event.Key, s.node.ShardCount()), event.Key, age)
+		shard := keytable.GetShard(event.Key, s.node.ShardCount())
+		isOfDirectory := event.WasDeliveredInTime && s.health.Directories.RecordEvent(shard, sampleName, age)
+		if !isOfDirectory && !event.Time.IsZero() {
+			s.health.Feed.RecordShardEvent(shard, event.Key, age)
 		}
 	}
 	if result.Code == status.OK {

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,8 +42,9 @@ type waitingImport struct {
 	queueTime time.Duration
 }
 
+// getKeyPrefix returns the prefix of the directory that has the entry of key. For a marker that is the parent.
 func getKeyPrefix(key string) string {
-	prefix, _ := keymap.SplitKey(key)
+	prefix, _ := keymap.SplitKey(strings.TrimSuffix(key, "/"))
 	return prefix
 }
 

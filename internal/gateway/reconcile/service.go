@@ -53,7 +53,8 @@ type Service struct {
 	node   *shard.Node
 	bucket *bucket.Client
 	// engine reaches every shard through the node, and so cannot run the procedures of a key.
-	engine *engine.Engine
+	engine           *engine.Engine
+	staleDirectories staleDirectories
 	// terms holds the current term of each shard that the node leads.
 	terms shard.TermRegistry[term]
 

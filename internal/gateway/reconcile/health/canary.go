@@ -49,7 +49,10 @@ func (m *Monitor) monitorFeed(ctx context.Context) {
 			requests.Go(func() { m.sendCanary(ctx) })
 		}
 		requests.Go(func() {
-			m.sendReport(ctx, &canaryReport{ServedShards: m.listServedShards(ctx), LateShards: m.Feed.getLateShards()})
+			m.sendReport(ctx, &canaryReport{
+				ServedShards: m.listServedShards(ctx), LateShards: m.Feed.getLateShards(),
+				LateDirectories: m.Directories.takeUnreported(),
+			})
 		})
 		interval := canaryInterval
 		if round < startupCanaryCount && !m.Feed.IsMeasured() {
@@ -96,6 +99,7 @@ func (m *Monitor) sendReport(ctx context.Context, report *canaryReport) {
 	_, err = m.node.GetLeader(canaryShard)
 	if err != nil && len(reply.Shards) == m.node.ShardCount()+1 {
 		m.Shards.setTable(reply.Shards, start)
+		m.Directories.mergeTable(reply.Directories, clock.Now())
 	}
 	if reply.IsMeasured {
 		m.Feed.recordCanary(start - reply.Lag)
@@ -111,6 +115,9 @@ func (m *Monitor) serveCanary(_ context.Context, _ *rpc.Conn, canary *canaryRepo
 	if _, err := fmt.Sscanf(canary.Name, canaryNameFormat, &processID, &sendTime); err == nil && processID == m.processID {
 		m.Feed.recordCanary(sendTime)
 	}
+	directories := m.Directories.addReport(canary)
 	shards := m.Shards.addReport(canary)
-	return &canaryLag{Lag: m.Feed.getCanaryAge(), IsMeasured: m.Feed.IsMeasured(), Shards: shards}, nil
+	return &canaryLag{
+		Lag: m.Feed.getCanaryAge(), IsMeasured: m.Feed.IsMeasured(), Shards: shards, Directories: directories,
+	}, nil
 }

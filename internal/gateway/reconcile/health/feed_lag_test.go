@@ -33,8 +33,8 @@ func TestOnlyABacklogOfManyKeysMakesTheFeedStale(t *testing.T) {
 	require.False(t, feed.IsStale())
 }
 
-// The events of one directory are one sample of the whole feed, so only the lag of their shard shows their backlog.
-func TestBacklogOfOneDirectoryMakesOnlyItsShardStale(t *testing.T) {
+// The events of one directory are one sample of the whole feed. Those that DirectoryLags refuses count for their shard.
+func TestLateEventsOfOneShardMakeOnlyThatShardStale(t *testing.T) {
 	const age = maxFeedLag + time.Second
 	feed, shards := newFeedLag(), newShardLags(2)
 	feed.recordCanary(clock.Now())

@@ -3,14 +3,21 @@ package health
 import "time"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple canaryReport lateShard canaryLag shardLag
+//msgp:vartuple canaryReport lateShard lateDirectory canaryLag shardLag
 
 // canaryReport names a canary whose event has arrived, or else describes the shards.
 type canaryReport struct {
 	Name string
 	// ServedShards lists the shards that the reporter leads with a quorum.
-	ServedShards []uint32
-	LateShards   []lateShard
+	ServedShards    []uint32
+	LateShards      []lateShard
+	LateDirectories []lateDirectory
+}
+
+// lateDirectory is a directory with an event whose age is above maxFeedLag.
+type lateDirectory struct {
+	Prefix string
+	Lag    lateShard
 }
 
 // lateShard is a shard whose recent events had a median Age above maxFeedLag.
@@ -26,6 +33,8 @@ type canaryLag struct {
 	IsMeasured bool
 	// Shards is indexed by shard. Its times are relative to the reply.
 	Shards []shardLag
+	// Directories has, by prefix, the time for which a directory stays stale.
+	Directories map[string]time.Duration
 }
 
 // shardLag has times of clock.Now.

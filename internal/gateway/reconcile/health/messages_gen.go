@@ -3,14 +3,16 @@
 package health
 
 import (
+	"time"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
 func (z *canaryLag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendDuration(o, z.Lag)
 	o = msgp.AppendBool(o, z.IsMeasured)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
@@ -20,6 +22,11 @@ func (z *canaryLag) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendDuration(o, z.Shards[za0001].ServiceTime)
 		o = msgp.AppendDuration(o, z.Shards[za0001].LateSince)
 		o = msgp.AppendDuration(o, z.Shards[za0001].LateUntil)
+	}
+	o = msgp.AppendMapHeader(o, uint32(len(z.Directories)))
+	for za0002, za0003 := range z.Directories {
+		o = msgp.AppendString(o, za0002)
+		o = msgp.AppendDuration(o, za0003)
 	}
 	return
 }
@@ -104,6 +111,38 @@ func (z *canaryLag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Directories")
+			return
+		}
+		if z.Directories == nil {
+			z.Directories = make(map[string]time.Duration, zb0004)
+		} else if len(z.Directories) > 0 {
+			clear(z.Directories)
+		}
+		var field []byte
+		_ = field
+		for zb0004 > 0 {
+			var za0003 time.Duration
+			zb0004--
+			var za0002 string
+			za0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Directories")
+				return
+			}
+			za0003, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Directories", za0002)
+				return
+			}
+			z.Directories[za0002] = za0003
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -118,15 +157,21 @@ func (z *canaryLag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *canaryLag) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Shards) * (33 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize))
+	s = 1 + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Shards) * (33 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize)) + msgp.MapHeaderSize
+	if z.Directories != nil {
+		for za0002, za0003 := range z.Directories {
+			_ = za0003
+			s += msgp.StringPrefixSize + len(za0002) + msgp.DurationSize
+		}
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *canaryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ServedShards)))
 	for za0001 := range z.ServedShards {
@@ -138,6 +183,14 @@ func (z *canaryReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint32(o, z.LateShards[za0002].Shard)
 		o = msgp.AppendDuration(o, z.LateShards[za0002].Age)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LateDirectories)))
+	for za0003 := range z.LateDirectories {
+		o, err = z.LateDirectories[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LateDirectories", za0003)
+			return
+		}
 	}
 	return
 }
@@ -227,6 +280,27 @@ func (z *canaryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LateDirectories")
+			return
+		}
+		if cap(z.LateDirectories) >= int(zb0005) {
+			z.LateDirectories = (z.LateDirectories)[:zb0005]
+		} else {
+			z.LateDirectories = make([]lateDirectory, zb0005)
+		}
+		for za0003 := range z.LateDirectories {
+			bts, err = z.LateDirectories[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LateDirectories", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -241,7 +315,92 @@ func (z *canaryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *canaryReport) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.ArrayHeaderSize + (len(z.ServedShards) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.LateShards) * (11 + msgp.Uint32Size + msgp.DurationSize))
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.ArrayHeaderSize + (len(z.ServedShards) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.LateShards) * (11 + msgp.Uint32Size + msgp.DurationSize)) + msgp.ArrayHeaderSize
+	for za0003 := range z.LateDirectories {
+		s += z.LateDirectories[za0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *lateDirectory) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Prefix)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Lag.Shard)
+	o = msgp.AppendDuration(o, z.Lag.Age)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *lateDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lag")
+			return
+		}
+		for zb0002 > 0 {
+			z.Lag.Shard, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lag", "Shard")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Lag.Age, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lag", "Age")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *lateDirectory) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + 1 + msgp.Uint32Size + msgp.DurationSize
 	return
 }
 

@@ -23,8 +23,9 @@ const probeSilence = 2 * time.Second
 
 // Monitor is safe for concurrent use.
 type Monitor struct {
-	Feed   *FeedLag
-	Shards *ShardLags
+	Feed        *FeedLag
+	Shards      *ShardLags
+	Directories DirectoryLags
 
 	node                         *shard.Node
 	bucket                       *bucket.Client
