@@ -57,6 +57,19 @@ func (m *model) useHandle(h *handle) {
 	m.recordUse(h)
 }
 
+// reopenHandle is a use of h, because the kernel's permission check is the request of an fstat. A current handle that
+// expects an empty file keeps its advance for the next use, after which it knows of what its relatives have saved.
+func (m *model) reopenHandle(h *handle) {
+	held := m.findNewGrant(h)
+	switch {
+	case held == nil:
+	case h.expectsEmpty && !h.isStale():
+		held.guarded = append(held.guarded, h)
+	default:
+		m.useHandle(h)
+	}
+}
+
 func (m *model) recordUse(h *handle) {
 	for _, held := range m.grants {
 		if held.thread == m.thread && h.isWritable() {

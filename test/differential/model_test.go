@@ -132,10 +132,7 @@ func (m *model) applyCall(o operation) prediction {
 		return predictSame(m.openPath(o))
 	case "reopen":
 		m.rejectIf(h.file.remover != nil) // A removed file has no newest revision.
-		// The kernel's permission check is the request of an fstat.
-		if m.findNewGrant(h) != nil {
-			m.useHandle(h)
-		}
+		m.reopenHandle(h)
 		m.caller.descriptors[o.NewID] = m.openHandle(h.file, unix.O_RDONLY)
 	case "dup":
 		m.caller.descriptors[o.NewID] = h
