@@ -1,12 +1,20 @@
 package nfs
 
 import (
+	"encoding/binary"
 	"fmt"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 // A kernel with several processors can send the CLOSE after its close has returned.
@@ -34,19 +42,75 @@ func TestOpenAfterACommitWaitsForTheClose(t *testing.T) {
 	}
 }
 
+const networkDelay = time.Second
+
 func TestOpenWaitsForACloseThatTheNetworkDelays(t *testing.T) {
-	const networkDelay = time.Second
-	f := newFixture(t)
-	f.writeFile("report", "old")
-	h := f.mountHost(0)
-	h.runSource(`
-		report = os.open("report", os.O_WRONLY)
-		os.write(report, b"new")`)
+	for _, openedName := range []string{"report", "link"} {
+		t.Run(openedName, func(t *testing.T) {
+			f := newFixture(t)
+			f.writeFile("report", "old")
+			if openedName == "link" {
+				require.NoError(t, os.Link(f.getPath("report"), f.getPath("link")))
+			}
+			h := f.mountHost(0)
+			awaitClose := h.holdClose("report")
+			defer time.AfterFunc(networkDelay, h.Resume).Stop()
+			if openedName == "link" {
+				client := f.connectClient(f.cluster.Info.NFSAddresses[1])
+				arguments := makeOpen("link", nfsv4.OPEN4_SHARE_ACCESS_READ)
+				file, err := client.OpenFile(t.Context(), f.lookupPath(client, f.name), arguments)
+				require.NoError(t, err)
+				content, err := file.ReadBytes(t.Context(), 0, 10)
+				require.NoError(t, compareContent("new", content, err))
+			}
+			f.requireContent(openedName, "new")
+			awaitClose()
+		})
+	}
+}
+
+// holdClose writes "new" to name, and returns once the link of h holds the CLOSE.
+func (h *host) holdClose(name string) (awaitClose func() string) {
+	h.runSource(fmt.Sprintf(`
+		report = os.open(%q, os.O_WRONLY)
+		os.write(report, b"new")
+		os.fsync(report)`, name))
 	// The encoding is that of CLOSE with its unused sequence number, and the start of the stateid of a first open.
+	// A file handle can have the same bytes, so the commit precedes the marker.
 	isHeld := h.PauseAt([]byte{0, 0, 0, byte(nfsv4.OP_CLOSE), 0, 0, 0, 0, 0, 0, 0, 1})
-	await := h.startSource(`os.close(report)`)
+	awaitClose = h.startSource(`os.close(report)`)
 	<-isHeld
+	return awaitClose
+}
+
+// findLeaderIndex returns the index of the gateway that leads the shard of the directory of f.
+func (f *fixture) findLeaderIndex() int {
+	credentials, err := pki.LoadCredentials(f.cluster.Hosts[0].TLSDirectory)
+	require.NoError(f, err)
+	router := membership.NewRouter(f.cluster.Info.GetGatewayAddresses(), credentials, nil)
+	defer router.Close()
+	require.NoError(f, router.RefreshTopology(f.Context()))
+	handle := f.lookupPath(f.connectClient(f.cluster.Info.NFSAddresses[0]), f.name)
+	leader := router.Topology().Shards[model.InodeID(binary.BigEndian.Uint64(handle[2:])).Home()].Leader
+	return slices.IndexFunc(f.cluster.Info.Gateways, func(node devcluster.NodeInfo) bool { return node.ID == int(leader) })
+}
+
+func TestOpenAtANewLeaderWaitsForADelayedClose(t *testing.T) {
+	f := newClusterFixture(t, devcluster.Config{NFSExport: devcluster.LoopbackExport})
+	f.writeFile("report", "old")
+	f.writeFile("synced", "old")
+	f.waitForHealthyNodes()
+	leaderIndex := f.findLeaderIndex()
+	h := f.mountHost((leaderIndex + 1) % len(f.cluster.Gateways))
+	h.runSource(`
+		synced = os.open("synced", os.O_WRONLY)
+		os.write(synced, b"new")
+		os.fsync(synced)`)
+	awaitClose := h.holdClose("report")
+	f.cluster.Gateways[leaderIndex].Kill()
+	f.writeFile("other", "The shard has a leader again.")
 	defer time.AfterFunc(networkDelay, h.Resume).Stop()
 	f.requireContent("report", "new")
-	await()
+	awaitClose()
+	f.requireContent("synced", "old")
 }

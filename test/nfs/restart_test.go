@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -80,4 +81,46 @@ func TestHostWithoutALockLosesNoWriteHoweverLateItsTakeover(t *testing.T) {
 		f.requireContent(name, "first half, second half")
 	}
 	require.Empty(t, f.listConflictCopies())
+}
+
+func TestLockOutlastsALateTakeoverUnlessAnotherHostRequestsIt(t *testing.T) {
+	f := newClusterFixture(t,
+		devcluster.Config{NFSExport: devcluster.LoopbackExport, GatewayArgs: []string{"--lease=5s"}})
+	holders := map[string]*host{}
+	for name, gatewayIndex := range map[string]int{"kept": 0, "requested": 0, "tested": 0, "later": 1} {
+		f.writeFile(name, "old")
+		holders[name] = f.mountHost(gatewayIndex)
+		holders[name].runSource(fmt.Sprintf(`
+			file = os.open(%q, os.O_RDWR)
+			fcntl.lockf(file, fcntl.LOCK_EX)
+			os.write(file, b"committed")
+			os.fsync(file)`, name))
+	}
+	for _, name := range []string{"kept", "requested", "tested"} {
+		holders[name].SetTarget("")
+	}
+	f.cluster.Gateways[0].Kill()
+	require.NoError(t, f.cluster.Gateways[0].Restart(t.Context()))
+	f.waitForHealthyNodes()
+
+	// The end of a later lock shows that the others have had their time.
+	holders["later"].SetTarget("")
+	f.cluster.Gateways[1].Kill()
+	require.NoError(t, unix.Flock(int(f.openFile("later").Fd()), unix.LOCK_EX))
+	require.NoError(t, setRangeLock(f.openFile("requested"), unix.F_WRLCK, 0, 0))
+	conflict := unix.Flock_t{Type: unix.F_WRLCK}
+	require.NoError(t, unix.FcntlFlock(f.openFile("tested").Fd(), unix.F_GETLK, &conflict))
+	require.EqualValues(t, unix.F_UNLCK, conflict.Type)
+
+	for name, expected := range map[string]string{"kept": "None", "requested": "EIO"} {
+		holders[name].SetTarget(f.cluster.Info.NFSAddresses[2])
+		require.Equal(t, expected, holders[name].runSource(`
+			os.stat(".")
+			print(get_errno(os.write, file, b", cached") or get_errno(os.fsync, file))`), name)
+	}
+	require.ErrorIs(t, setRangeLock(f.openFile("kept"), unix.F_WRLCK, 0, 0), unix.EAGAIN)
+	holders["kept"].runSource(`fcntl.lockf(file, fcntl.LOCK_UN)`)
+	f.requireContent("kept", "committed, cached")
+	f.requireContent("requested", "old")
+	f.waitForConflictCopy("committed")
 }

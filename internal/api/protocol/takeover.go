@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple HostClaim InventoryRequest Inventory HeldLock CreatedFile Draft AppliedCall
-//msgp:vartuple StoredView StoreViewsRequest
+//msgp:vartuple StoredView StoreViewsRequest FlushClosesRequest
 //msgp:replace statemachine.ShardID with:uint32
 
 // adoptionShift leaves a request slot 2^40 sequence numbers between two adoptions.
@@ -78,6 +78,12 @@ type StoreViewsRequest struct {
 
 // GetShard implements Routed.
 func (r *StoreViewsRequest) GetShard() statemachine.ShardID { return r.Epoch.Home() }
+
+// FlushClosesRequest names a file that an NFS host may be closing.
+type FlushClosesRequest struct {
+	Host  string
+	Inode model.InodeID
+}
 
 // AppliedCall is a change of a name of Inode, or the publication of a staged draft, whose id is then the CallID.
 type AppliedCall struct {

@@ -9,8 +9,11 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
-	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/pki"
 )
 
 // On an NFS host, close can return once its writes are committed, while a kernel thread has yet to send the CLOSE that
@@ -21,14 +24,16 @@ import (
 // closeDelay is the time from a commit to that callback, in which a running kernel sends the CLOSE.
 const closeDelay = 200 * time.Millisecond
 
-// expectedCloses maps a model.Location and a model.InodeID to the *expectedClose of that file, for up to a lease.
+// expectedCloses maps a model.Location and a model.InodeID to the *expectedClose of that file, for up to a lease. See
+// also refusePages.
 type expectedCloses struct{ sync.Map }
 
 type expectedClose struct {
 	host string
 	file model.FileRef
-	// conn leads to the gateway that serves host. commitTime is on clock.Now.
-	conn       atomic.Pointer[rpc.Conn]
+	// node is the gateway that serves host, or 0 if that is unknown. commitTime is on clock.Now.
+	node       atomic.Uint64
+	router     *membership.Router
 	commitTime time.Duration
 	timer      *time.Timer
 	probe      sync.Once
@@ -39,12 +44,20 @@ type expectedClose struct {
 	end func()
 }
 
-// expectClose follows the staging of a draft of file by the caller.
-func (c *call) expectClose(file model.FileRef) {
-	e := &c.term.closes
+// inheritExpectedCloses precedes the service of t. Any draft that an earlier leader has staged can await its CLOSE.
+func (s *Server) inheritExpectedCloses(ctx context.Context, t *term) error {
+	return t.leader.Read(ctx, func(view *statemachine.View) {
+		namespace.VisitExpectedCloses(view, func(host string, file model.FileRef) {
+			s.expectClose(&t.closes, pki.Identity{Name: host}, file)
+		})
+	})
+}
+
+// expectClose follows the staging of a draft of file by host.
+func (s *Server) expectClose(e *expectedCloses, host pki.Identity, file model.FileRef) {
 	ctx, cancel := context.WithCancel(context.Background())
-	added := &expectedClose{host: c.identity.Name, file: file, commitTime: clock.Now(), ctx: ctx}
-	added.conn.Store(c.conn)
+	added := &expectedClose{host: host.Name, file: file, router: s.Node.Router(), commitTime: clock.Now(), ctx: ctx}
+	added.node.Store(host.NodeID)
 	added.end = func() {
 		e.CompareAndDelete(file.Location, added)
 		e.CompareAndDelete(file.Inode, added)
@@ -53,31 +66,44 @@ func (c *call) expectClose(file model.FileRef) {
 	added.timer = time.AfterFunc(time.Hour, added.end) // It must not fire before the stores.
 	e.Store(file.Location, added)
 	e.Store(file.Inode, added)
-	added.timer.Reset(c.LeaseDuration)
+	added.timer.Reset(s.LeaseDuration)
 }
 
-// beginSave precedes request of host. The lookups that wait for it go on when the caller calls endSave.
-func (e *expectedCloses) beginSave(host string, request *protocol.SaveRequest) (endSave func()) {
-	value, _ := e.Load(request.File.Inode)
+// beginSave precedes request. The lookups that wait for it go on when it has applied, since the host can repeat it.
+func (c *call) beginSave(request *protocol.SaveRequest) (endSave func(hasApplied bool)) {
+	value, _ := c.term.closes.Load(request.File.Inode)
 	expected, isExpected := value.(*expectedClose)
-	if !isExpected || expected.host != host {
-		return func() {}
+	if !isExpected || expected.host != c.identity.Name {
+		return func(bool) {}
 	}
 	expected.isSaving.Store(true)
 	expected.timer.Stop()
 	if request.Stage { // The file was not being closed.
 		expected.end()
 	}
-	return expected.end
+	return func(hasApplied bool) {
+		if hasApplied || request.Stage {
+			expected.end()
+			return
+		}
+		expected.isSaving.Store(false)
+		expected.timer.Reset(c.LeaseDuration)
+	}
 }
 
-// recordTakeover follows the adoption of the lease of host by the gateway at conn.
-func (e *expectedCloses) recordTakeover(host string, conn *rpc.Conn) {
+// recordTakeover follows the adoption of the lease of host.
+func (e *expectedCloses) recordTakeover(host pki.Identity) {
 	for _, value := range e.Range {
-		if expected := value.(*expectedClose); expected.host == host {
-			expected.conn.Store(conn)
+		if expected := value.(*expectedClose); expected.host == host.Name {
+			expected.node.Store(host.NodeID)
 		}
 	}
+}
+
+// refusePages keeps the directory of request from being leased between its staging and expectClose.
+func (e *expectedCloses) refusePages(request *protocol.SaveRequest) (allowPages func()) {
+	e.Store(request, &expectedClose{file: request.File})
+	return func() { e.Delete(request) }
 }
 
 // isExpectedIn reports whether a lookup of a name in directory can have to wait.
@@ -95,7 +121,7 @@ func (e *expectedCloses) awaitClose(ctx context.Context, key any, exemptHost str
 	value, _ := e.Load(key)
 	expected, isExpected := value.(*expectedClose)
 	if isExpected && expected.host != exemptHost {
-		expected.probe.Do(func() { go expected.probeHost() })
+		expected.probe.Do(expected.startProbes)
 		select {
 		case <-expected.ctx.Done():
 		case <-ctx.Done():
@@ -103,24 +129,37 @@ func (e *expectedCloses) awaitClose(ctx context.Context, key any, exemptHost str
 	}
 }
 
-// probeHost runs until e ends.
-func (e *expectedClose) probeHost() {
-	for delay := e.commitTime + closeDelay - clock.Now(); clock.Sleep(e.ctx, delay) == nil; delay = retryDelay {
-		_, err := mountrpc.FlushCloses.Call(e.ctx, e.conn.Load(), &e.file)
+func (e *expectedClose) startProbes() {
+	for _, node := range e.router.Topology().ListNodes() {
+		go e.probeGateway(node)
+	}
+}
+
+// probeGateway runs until e ends, and calls node while that can be the gateway of the host.
+func (e *expectedClose) probeGateway(node membership.NodeID) {
+	request := &protocol.FlushClosesRequest{Host: e.host, Inode: e.file.Inode}
+	for delay := e.commitTime + closeDelay - clock.Now(); clock.Sleep(e.ctx, delay) == nil; delay = closeDelay {
+		if known := e.node.Load(); known != 0 && known != node {
+			continue
+		}
+		conn, err := e.router.GetConn(e.ctx, node)
+		if err == nil {
+			_, err = mountrpc.FlushCloses.Call(e.ctx, conn, request)
+		}
 		if err == nil && !e.isSaving.Load() {
 			e.end()
 		}
 	}
 }
 
-// awaitCloseOfName precedes a lookup. The host that may be closing the file waits only in its opens, which need the
-// content, since it knows its own draft.
-func (c *call) awaitCloseOfName(ctx context.Context, location model.Location, needsContent bool) {
+// awaitCloseForLookup precedes a lookup of the file with key. The host that may be closing the file waits only in its
+// opens, which need the content, since it knows its own draft.
+func (c *call) awaitCloseForLookup(ctx context.Context, key any, needsContent bool) {
 	exemptHost := c.identity.Name
 	if needsContent {
 		exemptHost = ""
 	}
-	c.term.closes.awaitClose(ctx, location, exemptHost)
+	c.term.closes.awaitClose(ctx, key, exemptHost)
 }
 
 func (c *call) isNFSHost() bool { return c.identity.NodeID != 0 }

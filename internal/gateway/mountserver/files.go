@@ -79,12 +79,17 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 		command.Request.BaseSnapshot = &base
 	}
 	c.beginHandover(request)
-	defer c.term.closes.beginSave(c.identity.Name, request)()
+	if c.mayPrecedeClose(request) {
+		defer c.term.closes.refusePages(request)()
+	}
+	endSave := c.beginSave(request)
 	reply, err := c.runMutation(ctx, &mutation{
 		operation: namespace.Save.ID, command: command, fileSize: request.Size, file: &command.Request.File,
 	})
-	if err == nil && c.mayPrecedeClose(request) {
-		c.expectClose(model.FileRef{Location: reply.Location, Inode: request.File.Inode})
+	hasApplied := err == nil && reply.Outcome != protocol.OutcomeLate
+	endSave(hasApplied)
+	if hasApplied && c.mayPrecedeClose(request) {
+		c.expectClose(&c.term.closes, c.identity, model.FileRef{Location: reply.Location, Inode: request.File.Inode})
 	}
 	if err == nil && request.Retained > 0 && !request.Provisional {
 		c.cacheSavedBase(ctx, request, reply)

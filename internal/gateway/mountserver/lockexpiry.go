@@ -20,18 +20,28 @@ type lockKeeper struct {
 	clock *serviceClock
 	// expire returns once namespace.ExpireLocks has applied, has nothing to do, or the term has ended.
 	expire func(*namespace.LockActivity)
+	// canDefer is asked about overdue locks: see overdue_locks.go.
+	canDefer func(model.LeaseEpoch) bool
 
 	mutex  sync.Mutex
 	timers map[model.LeaseEpoch]*lockTimer
+	// overdue has a part of the keys of timers.
+	overdue map[model.LeaseEpoch]struct{}
 }
 
 type lockTimer struct {
 	*serviceTimer
 	activity namespace.LockActivity
+	// isExpiring means that the timer is never started again. The mutex of the lockKeeper guards it.
+	isExpiring bool
+	expiry     sync.Once
 }
 
 func newLockKeeper(serviceTime *serviceClock, expire func(*namespace.LockActivity)) *lockKeeper {
-	return &lockKeeper{clock: serviceTime, expire: expire, timers: map[model.LeaseEpoch]*lockTimer{}}
+	return &lockKeeper{
+		clock: serviceTime, expire: expire,
+		timers: map[model.LeaseEpoch]*lockTimer{}, overdue: map[model.LeaseEpoch]struct{}{},
+	}
 }
 
 // recordActivity replaces the lease's timer. An expiry that has begun names an older count, and so does nothing.
@@ -47,14 +57,25 @@ func (k *lockKeeper) recordActivity(activity namespace.LockActivity) {
 	}
 	timer := &lockTimer{activity: activity}
 	timer.serviceTimer = k.clock.AfterFunc(activity.Lease.Duration+model.SettleTime, func() {
-		k.expire(&timer.activity)
-		k.mutex.Lock()
-		defer k.mutex.Unlock()
-		if k.timers[epoch] == timer {
-			delete(k.timers, epoch)
+		switch {
+		case !k.markOverdue(timer):
+			k.expireTimer(timer)
+		case !k.canDefer(epoch):
+			k.expireIfOverdue(epoch)
 		}
 	})
 	k.timers[epoch] = timer
+	delete(k.overdue, epoch)
+}
+
+func (k *lockKeeper) expireTimer(timer *lockTimer) {
+	timer.expiry.Do(func() { k.expire(&timer.activity) })
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if epoch := timer.activity.Lease.Epoch; k.timers[epoch] == timer {
+		delete(k.timers, epoch)
+		delete(k.overdue, epoch)
+	}
 }
 
 // extendLocks reports false while the result of an expiry is undecided.
@@ -69,6 +90,7 @@ func (k *lockKeeper) extendLocks(epoch model.LeaseEpoch, host string) bool {
 		return false
 	}
 	timer.Reset(timer.activity.Lease.Duration + model.SettleTime)
+	delete(k.overdue, epoch)
 	return true
 }
 

@@ -31,6 +31,7 @@ func (c *call) setLock(ctx context.Context, request *protocol.LockRequest) (*pro
 			return nil, err
 		}
 	}
+	c.expireOverdueConflicts(ctx, request)
 	m := &mutation{
 		operation: namespace.SetLock.ID, command: c.newLockCommand(request),
 		admission: admitWithBucket, isReadOnly: request.Lock.Mode != model.LockExclusive,
@@ -122,6 +123,7 @@ func (c *call) checkGrantPrefix(ctx context.Context, command *namespace.LockComm
 }
 
 func (c *call) testLock(ctx context.Context, request *protocol.LockRequest) (*model.Lock, error) {
+	c.expireOverdueConflicts(ctx, request)
 	result, err := c.queryLocks(ctx, namespace.TestLock, c.newLockCommand(request))
 	if err != nil {
 		return nil, err

@@ -41,6 +41,10 @@ func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) 
 
 func (c *call) describeName(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
 	result, err := c.findEntry(ctx, request.Location, request.CheckBucket, request.Content)
+	if err == nil && result.Reply.Snapshot.Stat.ExtraLinkCount > 0 { // A writer can have used another name.
+		c.awaitCloseForLookup(ctx, result.Reply.Snapshot.Stat.Inode, request.Content)
+		result, err = c.findEntry(ctx, request.Location, false, request.Content)
+	}
 	// The kernel reports a last close only after close has returned, so its save is probably in flight.
 	for delay := time.Millisecond; err == nil && result.TruncationTime != 0 && delay < truncationWait; delay *= 2 {
 		if time.Since(time.Unix(0, result.TruncationTime)) > truncationWait || clock.Sleep(ctx, delay) != nil {
@@ -81,7 +85,7 @@ func (c *call) findEntry(
 	if err := c.preparePrefixCheck(ctx, location.Directory); err != nil {
 		return nil, err
 	}
-	c.awaitCloseOfName(ctx, location, needsContent)
+	c.awaitCloseForLookup(ctx, location, needsContent)
 	skipsBucket := location.Directory == model.RootParent || !keymap.IsCanonical(location.Name)
 	query := &namespace.FileQuery{
 		Origin: makeOrigin(c.identity), File: model.FileRef{Location: location}, IsStat: !needsContent,

@@ -11,8 +11,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
-// The lease of an NFS host has its drafts, which only a takeover can continue. So while no gateway renews it and it
-// excludes no other host from anything, its home extends it by itself: it is on standby.
+// The lease of an NFS host has its drafts, which only a takeover can continue. So while no gateway renews it, its
+// home extends it by itself: it is on standby. That ends if a shard has freed its locks, and never begins if it has a
+// name or a share reservation that excludes other hosts.
 
 // maxStandbyDuration is also how long a working gateway keeps the opens of a silent host.
 const maxStandbyDuration = time.Hour
@@ -47,8 +48,8 @@ func (k *leaseKeeper) stopStandbyTimer(epoch model.LeaseEpoch) {
 	}
 }
 
-// isLeaseHarmless reports whether every shard says that lease excludes nobody. A lock that an earlier gateway still
-// takes is found before the next extension.
+// isLeaseHarmless reports whether every shard says that lease excludes nobody. A name that an earlier gateway still
+// creates is found before the next extension.
 func isLeaseHarmless(ctx context.Context, leader *shard.Leader, shardCount int, lease *namespace.LeaseRecord) bool {
 	ctx, cancel := context.WithTimeout(ctx, lease.Duration/3)
 	defer cancel()

@@ -63,6 +63,7 @@ func (s *Server) runTerm(ctx context.Context, leader *shard.Leader) {
 	go t.clock.run(ctx, func(ctx context.Context) error { return leader.Read(ctx, func(*statemachine.View) {}) })
 	t.leases = newLeaseKeeper(ctx, leader, s.Node.ShardCount(), t.clock)
 	t.locks = newLockKeeper(t.clock, func(activity *namespace.LockActivity) { expireLocks(ctx, leader, activity) })
+	t.locks.canDefer = func(epoch model.LeaseEpoch) bool { return canDeferExpiry(ctx, leader, epoch) }
 	t.directories = dirlease.NewTable(func(ctx context.Context, conn *rpc.Conn, directory model.InodeID) error {
 		_, err := mountrpc.RecallDirectory.Call(ctx, conn, &dirlease.Recall{Shard: leader.Shard, Directory: directory})
 		return err
@@ -94,6 +95,9 @@ func (s *Server) loadTerm(ctx context.Context, t *term) error {
 		if err := s.createRoot(ctx, t.leader); err != nil {
 			return err
 		}
+	}
+	if err := s.inheritExpectedCloses(ctx, t); err != nil {
+		return err
 	}
 	list, err := namespace.ListLeases.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
 	if err != nil {

@@ -119,6 +119,21 @@ func (s *Server) findClientByOwner(owner clientOwner, isConfirmed bool) *client 
 	return nil
 }
 
+// listClients returns the confirmed clients. s can be nil.
+func (s *Server) listClients() (clients []*client) {
+	if s == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, c := range s.clients {
+		if c.isConfirmed {
+			clients = append(clients, c)
+		}
+	}
+	return clients
+}
+
 // findClient returns the client with id, if the caller has its address.
 func (c *compound) findClient(id uint64) (*client, error) {
 	c.server.mutex.Lock()

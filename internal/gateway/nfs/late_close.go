@@ -2,33 +2,71 @@ package nfs
 
 import (
 	"context"
-	"slices"
-	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
-	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/nfs/oncrpc"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-// dispatchDelay lets a request that has arrived before the answer to a callback reach the mutex of its file.
-const dispatchDelay = 10 * time.Millisecond
-
 var errHostSilent = status.Errorf(status.Unavailable, "the NFS host has not answered a callback")
 
-// flushCloses is mountrpc.FlushCloses.
-func (c *client) flushCloses(ctx context.Context, _ *rpc.Conn, file *model.FileRef) (*wire.Empty, error) {
+// flushCloses is mountrpc.FlushCloses. s is nil if the gateway has no export.
+func (s *Server) flushCloses(
+	ctx context.Context, _ *rpc.Conn, request *protocol.FlushClosesRequest,
+) (*wire.Empty, error) {
+	var owner *client
+	for _, c := range s.listClients() { // Several machines behind one address can have the same name.
+		if c.hostName == request.Host && (owner == nil || len(c.listViews(request.Inode)) > 0) {
+			owner = c
+		}
+	}
+	if owner == nil {
+		return nil, status.Errorf(status.NotFound, "this gateway does not serve host %q", request.Host)
+	}
+	return nil, owner.flushCloses(ctx, request.Inode)
+}
+
+func (c *client) flushCloses(ctx context.Context, inode model.InodeID) error {
+	var connections []*connection
 	c.server.mutex.Lock()
-	hasBackchannel := slices.ContainsFunc(c.sessions, func(candidate *protocolSession) bool {
-		return candidate.backchannel.conn.Load() != nil
-	})
+	for _, candidate := range c.sessions {
+		if conn := candidate.backchannel.conn.Load(); conn != nil {
+			connections = append(connections, conn)
+		}
+	}
 	isServed := c.isConfirmed && len(c.sessions) > 0
 	c.server.mutex.Unlock()
-	if !isServed || !c.hasFinishedTakeover.Load() || hasBackchannel && !c.sendCallback() {
-		return nil, errHostSilent
+	if !isServed || !c.hasFinishedTakeover.Load() || len(connections) > 0 && !c.sendCallback() {
+		return errHostSilent
 	}
-	err := clock.Sleep(ctx, dispatchDelay)
-	c.unlockFile(c.lockFile(file.Inode))
-	return nil, err
+	for _, conn := range connections {
+		err := conn.AwaitCalls(ctx, hasClose)
+		if err != nil {
+			return err
+		}
+	}
+	c.unlockFile(c.lockFile(inode)) // A close can have come on another connection.
+	return nil
+}
+
+// hasClose reports whether a COMPOUND has a CLOSE or an OPEN_DOWNGRADE. Any other can be waiting for that close.
+func hasClose(arguments oncrpc.Decoder) bool {
+	arguments.Bytes = arguments.Bytes[:min(len(arguments.Bytes), maxArgumentBytes)]
+	arguments.ReadOpaque(maxTagBytes)
+	arguments.ReadUint32() // the minor version
+	for range min(arguments.ReadUint32(), maxOperationCount) {
+		operation, _, err := nfsv4.ReadNfsArgop4(&arguments)
+		if err != nil {
+			return false
+		}
+		if number := operation.GetArgop(); number == nfsv4.OP_CLOSE || number == nfsv4.OP_OPEN_DOWNGRADE {
+			return true
+		}
+	}
+	return false
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -120,11 +119,7 @@ func (s *Server) findConflictingOpen(
 	if err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	clients := slices.Collect(maps.Values(s.clients))
-	clients = slices.DeleteFunc(clients, func(c *client) bool { return !c.isConfirmed })
-	s.mutex.Unlock()
-	for _, c := range clients {
+	for _, c := range s.listClients() {
 		if c.hasConflictingOpen(added) && c.hasLease() {
 			return nil, status.Errorf(status.WouldBlock, "host %q has the file open", c.hostName)
 		}

@@ -100,6 +100,7 @@ type connection struct {
 func NewServer(config Config, gateway Gateway) (*Server, error) {
 	s, err := openServer(config, gateway)
 	rpc.Handle(gateway.Mux, checkOpens, pki.RoleNode, s.findConflictingOpen)
+	rpc.Handle(gateway.Mux, mountrpc.FlushCloses, pki.RoleNode, s.flushCloses)
 	return s, err
 }
 
@@ -217,7 +218,6 @@ func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) 
 		return err
 	}
 	mux := rpc.NewMux()
-	rpc.Handle(mux, mountrpc.FlushCloses, pki.RoleNode, c.flushCloses)
 	router := membership.NewRouter(nil, credentials, mux)
 	router.OfferTopology(s.Router.Topology())
 	config := session.Config{

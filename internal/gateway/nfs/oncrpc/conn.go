@@ -46,12 +46,15 @@ type Conn struct {
 	lastCallID atomic.Uint32
 	// callCount is the number of received calls whose replies have not been sent.
 	callCount atomic.Int32
+	running   runningCalls
 	// replies maps the id of each call in progress to a channel with room for its reply.
 	replies sync.Map
 }
 
 // NewConn returns a connection over socket, which works while Serve runs.
-func NewConn(socket net.Conn) *Conn { return &Conn{socket: socket, done: make(chan struct{})} }
+func NewConn(socket net.Conn) *Conn {
+	return &Conn{socket: socket, done: make(chan struct{}), running: runningCalls{waiters: map[*Buffer][]chan struct{}{}}}
+}
 
 // IsClosed reports whether Serve has stopped reading.
 func (c *Conn) IsClosed() bool {
@@ -79,6 +82,7 @@ func (c *Conn) Serve(program *Program) error {
 			return err
 		}
 		c.callCount.Add(1)
+		c.running.addCall(call.record)
 		select {
 		case calls <- call:
 			continue
@@ -166,6 +170,7 @@ func (c *Conn) answerCall(program *Program, call *receivedCall) {
 	defer c.callCount.Add(-1)
 	reply := takeBuffer()
 	program.answerRecord(call.record.Bytes, reply, &call.charge)
+	c.running.removeCall(call.record)
 	call.record.release()
 	c.sendRecord(reply)
 }

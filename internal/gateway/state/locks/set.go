@@ -30,6 +30,17 @@ func isConflicting(a, b model.Lock) bool {
 		min(a.Mode, b.Mode) != model.LockNone && max(a.Mode, b.Mode) == model.LockExclusive
 }
 
+// ListConflictingLeases returns the lease of each held lock that conflicts with request.
+func (s *Set) ListConflictingLeases(request model.Lock) (epochs []model.LeaseEpoch) {
+	s.held.findLock(request.Start, request.End, func(held model.Lock) bool {
+		if isConflicting(held, request) {
+			epochs = append(epochs, held.Epoch)
+		}
+		return false
+	})
+	return epochs
+}
+
 // FindConflict returns a held lock that conflicts with request, or nil.
 func (s *Set) FindConflict(request model.Lock) *model.Lock {
 	return s.held.findLock(request.Start, request.End, func(held model.Lock) bool { return isConflicting(held, request) })

@@ -55,7 +55,7 @@ var (
 	ClaimHost = statemachine.NewCommand[ClaimCommand, LeaseRecord](1161, "namespace.claim_host")
 	// ListInventory returns the locks, the never-saved files and the drafts that a lease has on the shard.
 	ListInventory = statemachine.NewQuery[InventoryQuery, protocol.Inventory](1162, "namespace.list_inventory")
-	// CheckStandby fails if another host can be waiting for the end of the lease, as far as the shard knows.
+	// CheckStandby fails if the lease has been fenced, or has something else than locks that excludes other hosts.
 	CheckStandby = statemachine.NewQuery[protocol.LeaseRequest, wire.Empty](1343, "namespace.check_standby")
 
 	leaseAdopted = statemachine.NewMessage[protocol.LeaseRequest](1163, "namespace.lease_adopted")
@@ -105,7 +105,7 @@ func checkStandby(view *statemachine.View, request *protocol.LeaseRequest) (*wir
 		return nil, newFencedError(request.Epoch)
 	}
 	hasName := slices.ContainsFunc(listProvisionalEntries(view, lease.Epoch), (*Entry).isExclusiveName)
-	if hasName || HasLocks(view, lease.Epoch) || len(loadReservations(view, lease.Epoch).Reservations) > 0 {
+	if hasName || len(loadReservations(view, lease.Epoch).Reservations) > 0 {
 		return nil, status.Errorf(status.WouldBlock, "lease epoch %d excludes other hosts", lease.Epoch)
 	}
 	return nil, nil

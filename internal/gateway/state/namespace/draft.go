@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -117,7 +118,27 @@ func stageDraft(txn *statemachine.Txn, command *SaveCommand, entry *Entry, end *
 		return status.Errorf(status.NoSpace, "the host has %d staged drafts on shard %d", maxDraftCount, txn.Shard)
 	}
 	kv.SetRecord(txn, makeDraftKey(end.Epoch, end.DraftID), draft)
+	if entry != nil && draft.mayPrecedeClose(txn) { // No page may answer an open in place of the leader.
+		recordEntryChange(txn, entry)
+	}
 	return nil
+}
+
+// mayPrecedeClose reports whether d has writes of an NFS host that held no lock. Its close can then have returned.
+func (d *StagedDraft) mayPrecedeClose(reader kv.Reader) bool {
+	lease := GetLease(reader, d.Command.Request.ID.Epoch)
+	return lease != nil && lease.IsClaimed && len(d.WriteBounds) > 0 && !d.Command.Request.Locked
+}
+
+// VisitExpectedCloses visits the file of each draft that can precede a close.
+func VisitExpectedCloses(reader kv.Reader, visit func(host string, file model.FileRef)) {
+	kv.ScanPrefix(reader, []byte{tableDraft}, func(_, value []byte) bool {
+		draft := kv.DecodeRecord[StagedDraft](slices.Clone(value))
+		if draft.mayPrecedeClose(reader) {
+			visit(draft.Command.Origin.Host, draft.Command.Request.File)
+		}
+		return true
+	})
 }
 
 func releaseDraftChunks(txn *statemachine.Txn, draft *StagedDraft) {

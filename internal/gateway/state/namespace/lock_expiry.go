@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/locks"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
@@ -55,6 +56,35 @@ func dropExpiredLocks(reader kv.Reader, epoch model.LeaseEpoch) (changed []*lock
 func HasLocks(reader kv.Reader, epoch model.LeaseEpoch) bool {
 	changed, _ := dropExpiredLocks(reader, epoch)
 	return len(changed) > 0
+}
+
+// HasOnlyUncontendedLocks reports whether epoch holds a lock, and no file with a lock or a waiter of it has a waiter.
+func HasOnlyUncontendedLocks(reader kv.Reader, epoch model.LeaseEpoch) (hasLock bool) {
+	for _, lockSet := range locks.LoadAll(reader) {
+		isUsed, hasWaiter := false, false
+		lockSet.VisitLocks(func(lock model.Lock, isWaiting bool) {
+			isUsed, hasWaiter = isUsed || lock.Epoch == epoch, hasWaiter || isWaiting
+		})
+		if isUsed && hasWaiter {
+			return false
+		}
+		hasLock = hasLock || isUsed
+	}
+	return hasLock
+}
+
+// ListConflictingLeases returns the lease of each held lock that would refuse request.
+func ListConflictingLeases(reader kv.Reader, request *protocol.LockRequest) (epochs []model.LeaseEpoch) {
+	lockSets := []*locks.Set{locks.Load(reader, request.File.Inode)}
+	if entry := LoadReferencedEntry(reader, request.File); entry != nil {
+		lockSets = append(lockSets, loadFormerLocks(reader, entry)...)
+	}
+	for _, lockSet := range lockSets {
+		if lockSet != nil {
+			epochs = append(epochs, lockSet.ListConflictingLeases(request.Lock)...)
+		}
+	}
+	return epochs
 }
 
 func expireLocks(txn *statemachine.Txn, activity *LockActivity) (*LeaseRecord, error) {
