@@ -28,7 +28,7 @@ The length is unknown if the mount may not trace the caller, and for io_uring an
 The kernel holds the inode's lock for the whole call, whichever interface has made it. So each request that may be a
 piece keeps the turn, and the call ends when another request holds that lock. If a save needs the turn first, a thread
 of the mount looks up a private name, gets the writer's node, and calls `removexattr` on it. That request arrives between
-two calls. It costs two FUSE requests for a save, and nothing for an append.
+two calls. It costs a few FUSE requests for a save, and nothing for an append.
 
 A synchronous direct append must be saved before the reply to its last request, which no later request can arrange.
 So a write-only `O_SYNC` appender uses the page cache, after which the kernel sends an `FSYNC`.
@@ -36,10 +36,16 @@ So a write-only `O_SYNC` appender uses the page cache, after which the kernel se
 **Wrong guess.** An earlier version of this entry said that no mount can close the bug, because one `writev` of 512
 buffers and two of 256 send the same requests. They do, but only the two release the lock in between.
 
+**A deadlock of the first version.** The private name was in the mount's root, so its lookup waited for the root's lock.
+An exclusive create held that while it waited for the save, and the appender kept its call alive, until the timeout of
+60 s. The name is now in a private directory, whose entry stays in the kernel
+(`TestUntraceableAppenderDoesNotBlockACallThatLocksTheRoot`).
+
 **Limits.** A synchronous call of unknown length is still saved piece by piece if it bypasses the page cache: with
 `RWF_DSYNC`, `O_RDWR` or shared opens. Those pages could be read at an offset that a merge then changes. A mount that
-cannot reach its own mount point, as after `umount -l`, cannot take the lock. If the thread that needs the save holds
-the lock of the inode or of the root directory, as in a rename by another thread of the writer, it waits 2 s.
+cannot reach its own mount point, as after `umount -l`, cannot take the lock. If the kernel has dropped the entry of
+the private directory and the root stays locked for 2 s, the call counts as ended. A rename or link by another thread of
+the writer holds the inode's lock while it saves, and so waits 2 s: a rename does not name the node that it has locked.
 
 **Tests.** `TestVectoredAppendOfUntraceableWriterIsNotSplit` failed in all four cases before, in two of two runs.
 The differential test passed its 600 programs with a build that takes the length of every append for unknown.

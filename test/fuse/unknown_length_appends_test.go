@@ -8,6 +8,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
+const appendVectors = "def append_record(descriptor, letter): return os.writev(descriptor, [letter * 20] * 600)"
+
 // appendBesideOtherThreads defines an append_record during which other threads use the same descriptor.
 const appendBesideOtherThreads = `
 def append_record(descriptor, letter):
@@ -20,14 +22,13 @@ def append_record(descriptor, letter):
 
 func TestVectoredAppendOfUntraceableWriterIsNotSplit(t *testing.T) {
 	t.Parallel()
-	const vectored = "def append_record(descriptor, letter): return os.writev(descriptor, [letter * 20] * 600)"
 	for name, workload := range map[string]struct {
 		hosts       []int
 		definitions string
 	}{
-		"one host":      {[]int{0, 0}, vectored},
-		"two hosts":     {[]int{0, 0, 1}, vectored},
-		"synchronous":   {[]int{0, 0, 1}, "flags |= os.O_SYNC\n" + vectored},
+		"one host":      {[]int{0, 0}, appendVectors},
+		"two hosts":     {[]int{0, 0, 1}, appendVectors},
+		"synchronous":   {[]int{0, 0, 1}, "flags |= os.O_SYNC\n" + appendVectors},
 		"other threads": {[]int{0, 1}, appendBesideOtherThreads},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,4 +59,30 @@ assert all(len(set(log[offset:offset + 600])) == 1 for offset in range(0, len(lo
 		f.TakeOver()
 	}
 	require.NoError(t, script.FinishScript())
+	f.Hosts[0].RunScript("rm log")
+	require.NoError(t, f.CheckConcurrentAppends([]int{0, 0}, 12000, 100, appendVectors))
+}
+
+// An exclusive create locks the directory during its lookup, which saves the appends of an outdated handle.
+func TestUntraceableAppenderDoesNotBlockACallThatLocksTheRoot(t *testing.T) {
+	e2e.StartClusterWithoutTracing(t).RunPython(`
+paths, is_stopped = [directory + "../log" for directory in (local, remote)], threading.Event()
+def append_records(path):
+    descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+    while not is_stopped.wait(0.001):
+        os.write(descriptor, b"x" * 300)
+
+def create_repeatedly():
+    try:
+        for _ in range(300):
+            time.sleep(0.005)
+            try:
+                os.open(paths[0], os.O_CREAT | os.O_EXCL)
+            except FileExistsError:
+                pass
+    finally:
+        is_stopped.set()
+
+write_file(paths[0], b"")
+run_threads(lambda: append_records(paths[0]), lambda: append_records(paths[1]), create_repeatedly)`)
 }

@@ -15,7 +15,7 @@ import (
 // handleRequest writes the reply to request, and returns its length, which is 0 if the request has none.
 func (d *Device) handleRequest(request, reply *buffer) int {
 	header := viewRequest[fuse.InHeader](request)
-	server, code, payloadBytes := d.selectServer(header), checkCaller(request), 0
+	server, code, payloadBytes := d.selectServer(request), checkCaller(request), 0
 	switch {
 	case !code.Ok():
 	case server == d.server && !d.logsRequests && isFrequent(header.Opcode):

@@ -39,7 +39,7 @@ const (
 	probeTimeout = 2 * time.Second
 )
 
-// ringProbe is the file system of the probe's file.
+// ringProbe is the file system of the probe's file, and of the private directory.
 type ringProbe struct {
 	fuse.RawFileSystem
 	server *fuse.ProtocolServer
@@ -93,23 +93,34 @@ func (d *Device) startRingProbe(options fuse.MountOptions) {
 }
 
 // selectServer returns the server of a request.
-func (d *Device) selectServer(header *fuse.InHeader) *fuse.ProtocolServer {
-	isProbeLookup := header.Opcode == opcodeLookup && header.Pid != 0 && header.Pid == d.ringProbe.thread.Load()
-	if isProbeLookup || header.NodeId == probeNodeID {
+func (d *Device) selectServer(request *buffer) *fuse.ProtocolServer {
+	header := viewRequest[fuse.InHeader](request)
+	isOwn := header.NodeId == probeNodeID || header.NodeId == PrivateDirectoryID
+	if header.Opcode == opcodeLookup {
+		isOwn = header.Pid != 0 && header.Pid == d.ringProbe.thread.Load() || isPrivateDirectoryLookup(request)
+	}
+	if isOwn {
 		return d.ringProbe.server
 	}
 	return d.server
 }
 
-var probeAttributes = fuse.Attr{Ino: probeNodeID, Size: 2 * probeBytes, Mode: unix.S_IFREG | 0o444, Nlink: 1}
+var probeAttributesByID = map[uint64]fuse.Attr{
+	probeNodeID:        {Ino: probeNodeID, Size: 2 * probeBytes, Mode: unix.S_IFREG | 0o444, Nlink: 1},
+	PrivateDirectoryID: {Ino: PrivateDirectoryID, Mode: unix.S_IFDIR | 0o111, Nlink: 1},
+}
 
-func (*ringProbe) Lookup(_ <-chan struct{}, _ *fuse.InHeader, _ string, out *fuse.EntryOut) fuse.Status {
-	*out = fuse.EntryOut{NodeId: probeNodeID, Attr: probeAttributes}
+func (*ringProbe) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	var id uint64 = probeNodeID
+	if name == privateDirectoryName {
+		id = PrivateDirectoryID
+	}
+	*out = fuse.EntryOut{NodeId: id, Attr: probeAttributesByID[id]}
 	return fuse.OK
 }
 
-func (*ringProbe) GetAttr(_ <-chan struct{}, _ *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	*out = fuse.AttrOut{Attr: probeAttributes}
+func (*ringProbe) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	*out = fuse.AttrOut{Attr: probeAttributesByID[input.NodeId]}
 	return fuse.OK
 }
 

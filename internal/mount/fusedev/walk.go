@@ -2,10 +2,8 @@ package fusedev
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -40,20 +38,6 @@ func (d *Device) WalkPath(names []string) {
 	case <-done:
 	case <-time.After(walkTimeout):
 	}
-}
-
-// privateNamePrefix is not UTF-8, so no file has such a name.
-const privateNamePrefix = "\xffduplexfs-"
-
-// IsPrivateName reports whether a lookup of name can belong to LockPrivateFile.
-func IsPrivateName(name string) bool { return strings.HasPrefix(name, privateNamePrefix) }
-
-// LockPrivateFile makes the calling thread look up a private name in the mount's root, and send a REMOVEXATTR for the
-// result while it holds the lock of that inode. No notification takes that lock. Each thread has one name, which
-// bounds the entries that stay in the kernel. A takeover need not wait for the call, whose requests then fail.
-func (d *Device) LockPrivateFile() {
-	path := filepath.Join(d.directory, fmt.Sprint(privateNamePrefix, unix.Gettid()))
-	_ = unix.Lremovexattr(path, "system.duplexfs_lock") // The kernel checks no permission for that namespace.
 }
 
 func (d *Device) isWalker(thread uint32) bool {

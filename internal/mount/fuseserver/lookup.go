@@ -53,7 +53,7 @@ func (l *lookup) leadsToOpen() bool {
 func (l *lookup) isPathOpen() bool { return l.openFlags&(unix.O_PATH|unix.O_DIRECTORY) == unix.O_PATH }
 
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if fusedev.IsPrivateName(name) {
+	if header.NodeId == fusedev.PrivateDirectoryID {
 		return s.lookupProbedNode(header, out)
 	}
 	if code := s.checkSquashedAccess(header, header.NodeId, fuse.X_OK); !code.Ok() {

@@ -52,6 +52,9 @@ type appender struct {
 	task session.TaskID
 }
 
+// cachePrivateDirectory precedes the first probe, which a call that locks the root can cause.
+var cachePrivateDirectory sync.Once
+
 // appendBytes applies an O_APPEND write. isPartial and isKnown are as for expectsNextPiece.
 func (s *server) appendBytes(opened *description, writer session.Caller, data []byte, isPartial, isKnown bool) error {
 	options := session.AppendOptions{IsPartial: isPartial}
@@ -59,6 +62,7 @@ func (s *server) appendBytes(opened *description, writer session.Caller, data []
 		opened.node.appender.Store(&appender{opened.file, writer.Task})
 	}
 	if !isKnown {
+		cachePrivateDirectory.Do(func() { go s.device.CachePrivateDirectory() })
 		options.ProbeEnd = func() { s.probeAppendEnd(opened.node) }
 	}
 	return opened.file.AppendBytes(writer, data, options)
@@ -82,13 +86,15 @@ func (s *server) probeAppendEnd(target *node) {
 	defer runtime.UnlockOSThread()
 	prober := caller.Thread(unix.Gettid())
 	lockProbes.Store(prober, target)
-	s.device.LockPrivateFile()
+	if s.device.CachePrivateDirectory() {
+		s.device.LockPrivateFile()
+	}
 	if _, hasFailed := lockProbes.LoadAndDelete(prober); hasFailed { // The file is closed, or the mount is detached.
 		target.endAppendCall(appender{})
 	}
 }
 
-// lookupProbedNode answers the lookup of a name for which fusedev.IsPrivateName holds.
+// lookupProbedNode answers a lookup in fusedev.PrivateDirectoryID.
 func (s *server) lookupProbedNode(header *fuse.InHeader, out *fuse.EntryOut) fuse.Status {
 	probed, _ := lockProbes.Load(getThread(header))
 	target, _ := probed.(*node)
