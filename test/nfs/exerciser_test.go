@@ -3,13 +3,17 @@ package nfs
 import (
 	"crypto/sha256"
 	_ "embed"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 var (
@@ -23,14 +27,45 @@ func TestExerciserFindsNoDifferenceFromItsModel(t *testing.T) {
 		t.Run(options, func(t *testing.T) {
 			f, seed := newFixture(t), rand.Uint32()
 			t.Logf("seed %d", seed)
-			h := f.mountWithOptions(index, options)
-			h.runSource(exerciserSource)
-			digest := h.runSource(fmt.Sprintf(`print(Exerciser("file", %d).run_operations(%d))`, seed, *operationCount))
-			content, err := os.ReadFile(f.getPath("file"))
-			require.NoError(t, err)
-			require.Equal(t, digest, fmt.Sprintf("%x", sha256.Sum256(content)))
-			f.waitForObject("file", string(content))
-			require.Empty(t, f.listConflictCopies())
+			f.mountWithOptions(index, options).startExerciser(seed)()
 		})
+	}
+}
+
+func TestExerciserSurvivesKillsOfItsGateway(t *testing.T) {
+	f, seed := newClusterFixture(t, devcluster.Config{NFSExport: devcluster.LoopbackExport}), rand.Uint32()
+	t.Logf("seed %d", seed)
+	h := f.mountHost(0)
+	awaitResult := h.startExerciser(seed)
+	manyWritesPattern := regexp.MustCompile(`duplexfs_nfs_operations_total{operation="WRITE"} ([5-9]\d|\d{3})`)
+	for index, gateway := range f.cluster.Gateways[:2] {
+		f.waitUntil(func() error {
+			metrics, err := f.fetchMetrics(index)
+			if err == nil && !manyWritesPattern.MatchString(metrics) {
+				err = errors.New("the gateway has had fewer than 50 writes")
+			}
+			return err
+		})
+		gateway.Kill()
+		h.SetTarget("") // The host must not finish before the cluster can lose another gateway.
+		require.NoError(t, gateway.Restart(t.Context()))
+		f.waitForHealthyNodes()
+		h.SetTarget(f.cluster.Info.NFSAddresses[index+1])
+	}
+	awaitResult()
+}
+
+// startExerciser returns a function that waits for its end, and compares the result on the mount and in the bucket.
+func (h *host) startExerciser(seed uint32) (awaitResult func()) {
+	f := h.fixture
+	h.runSource(exerciserSource)
+	await := h.startSource(fmt.Sprintf(`print(Exerciser("file", %d).run_operations(%d))`, seed, *operationCount))
+	return func() {
+		digest := await()
+		content, err := os.ReadFile(f.getPath("file"))
+		require.NoError(f, err)
+		require.Equal(f, digest, fmt.Sprintf("%x", sha256.Sum256(content)))
+		f.waitForObject("file", string(content))
+		require.Empty(f, f.listConflictCopies())
 	}
 }
