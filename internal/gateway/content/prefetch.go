@@ -26,6 +26,9 @@ func (s *Service) PrefetchSuccessor(previous, next *model.ObjectRef) {
 	go func() { // The timeouts of the bucket client end it. After a failure, a host's own read reports the cause.
 		workqueue.GrowStack()
 		defer s.prefetchSlots.Release(1)
-		_, _ = s.cache.Get(context.Background(), key, otter.LoaderFunc[objectRange, *cachedRange](s.loadRange))
+		whole, err := s.cache.Get(context.Background(), key, otter.LoaderFunc[objectRange, *cachedRange](s.loadRange))
+		if err == nil {
+			s.successors.addVersion(key.object, whole)
+		}
 	}()
 }

@@ -50,8 +50,9 @@ type Service struct {
 	bucket *bucket.Client
 	chunks ChunkStore
 	// cache holds exact ranges: all mounts split a file at the same offsets, so ranges repeat.
-	cache     *otter.Cache[objectRange, *cachedRange]
-	diskCache *DiskCache
+	cache      *otter.Cache[objectRange, *cachedRange]
+	successors *successorCache
+	diskCache  *DiskCache
 
 	downloadBudget *semaphore.Weighted
 	putBudget      *semaphore.Weighted
@@ -85,23 +86,24 @@ func (r *cachedRange) moveToDisk(key objectRange, diskCache *DiskCache) {
 
 // markReplaced returns the number of reads of version, if the memory has it as one range.
 func (s *Service) markReplaced(version *model.ObjectRef) (readCount uint64) {
-	entry, isCached := s.cache.GetEntryQuietly(objectRange{*version, 0, version.Size})
-	if !isCached {
+	cached := s.findInMemory(version)
+	if cached == nil {
 		return 0
 	}
-	entry.Value.isReplaced.Store(true)
-	return entry.Value.readCount.Load()
+	cached.isReplaced.Store(true)
+	return cached.readCount.Load()
 }
 
 // NewService returns a Service that caches up to cacheBytes of object content in memory, and evicts it to diskCache.
 func NewService(client *bucket.Client, chunks ChunkStore, cacheBytes int64, diskCache *DiskCache) *Service {
+	successorBytes := cacheBytes / successorCacheDivisor
 	return &Service{
 		bucket: client,
 		chunks: chunks,
 		cache: otter.Must(&otter.Options[objectRange, *cachedRange]{
-			MaximumWeight: uint64(max(cacheBytes, 1)),
+			MaximumWeight: uint64(max(cacheBytes-successorBytes, 1)),
 			Weigher: func(key objectRange, cached *cachedRange) uint32 {
-				return uint32(len(cached.data) + len(key.object.Key) + cacheEntryOverheadBytes)
+				return uint32(getWeight(key.object.Key, cached))
 			},
 			OnAtomicDeletion: func(event otter.DeletionEvent[objectRange, *cachedRange]) {
 				if event.WasEvicted() {
@@ -109,6 +111,7 @@ func NewService(client *bucket.Client, chunks ChunkStore, cacheBytes int64, disk
 				}
 			},
 		}),
+		successors:     newSuccessorCache(int(successorBytes)),
 		diskCache:      diskCache,
 		downloadBudget: semaphore.NewWeighted(downloadBudgetBytes),
 		putBudget:      semaphore.NewWeighted(putBudgetBytes),
@@ -147,10 +150,7 @@ func (s *Service) ReadExtent(ctx context.Context, extent *model.Extent) ([]byte,
 }
 
 // IsInMemory reports whether the memory cache has all of object as one range.
-func (s *Service) IsInMemory(object *model.ObjectRef) bool {
-	_, isInMemory := s.cache.GetEntryQuietly(objectRange{*object, 0, object.Size})
-	return isInMemory
-}
+func (s *Service) IsInMemory(object *model.ObjectRef) bool { return s.findInMemory(object) != nil }
 
 // NeedsDiskCache reports whether ReadExtent would read extent from the disk cache. It does no I/O.
 func (s *Service) NeedsDiskCache(extent *model.Extent) bool {
@@ -159,13 +159,19 @@ func (s *Service) NeedsDiskCache(extent *model.Extent) bool {
 	}
 	key := objectRange{*extent.Object, extent.SourceOffset, extent.Length}
 	_, isInMemory := s.cache.GetEntryQuietly(key)
-	return !isInMemory && s.diskCache.index.hasKey(key)
+	return !isInMemory && s.successors.getVersion(extent.Object) == nil && s.diskCache.index.hasKey(key)
 }
 
 func (s *Service) loadRange(ctx context.Context, source objectRange) (*cachedRange, error) {
 	// The export of an edit needs other ranges than were read, and the cache can have their only copy.
 	whole, isCached := s.cache.GetIfPresent(objectRange{source.object, 0, source.object.Size})
-	if isCached {
+	if !isCached {
+		whole = s.successors.getVersion(&source.object)
+	}
+	if whole != nil && source.length == source.object.Size {
+		return whole, nil
+	}
+	if whole != nil {
 		return &cachedRange{data: slices.Clone(whole.data[source.offset:][:source.length])}, nil
 	}
 	// Other readers share this download, so only the bucket client's timeouts end it.

@@ -211,7 +211,11 @@ func (s *Service) putObject(ctx context.Context, upload *Upload, metadata *bucke
 	}
 	written, err := s.bucket.Put(ctx, upload.Key, metadata, condition, body...)
 	if err == nil && size > 0 && size <= MaxSmallFileBytes {
-		s.cache.Set(objectRange{written, 0, size}, &cachedRange{data: joinSegments(body, upload.Snapshot.Extents)})
+		whole := &cachedRange{data: joinSegments(body, upload.Snapshot.Extents)}
+		s.cache.Set(objectRange{written, 0, size}, whole)
+		if condition.ETag != "" {
+			s.successors.addVersion(written, whole)
+		}
 	}
 	return written, err
 }
