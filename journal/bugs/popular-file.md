@@ -17,6 +17,21 @@ The runs alternated, on 4 cores of a loaded machine. An earlier run of the fix b
 
 **Open.** The kernel still wakes the waiters in no order, so no bound holds. Only one node for all readers avoids that, as with shared opens. A mount that is not root cannot read the call, and gains nothing.
 
+**A queue in the mount failed.** It answered the lookups of one open of a name at a time, in order, and released all
+after 5 ms without progress. 64 processes opened one file for 6 s, on four cores of a loaded machine.
+
+| Round trip | Build | Opens/s | Slowest | Opens/s of 8 processes |
+|---|---|---|---|---|
+| 0 | Without | 927, 1,166, 1,172 | 0.80, 0.89, 0.75 s | 2,951, 2,837, 3,011 |
+| 0 | All lookups wait | 1,056 | 0.22 s | 1,029 |
+| 0 | Only a call's first lookup waits | 1,321, 2,749 | 0.30, 0.18 s | 1,299, 2,342 |
+| 2 ms | Without | 402, 686, 659 | 2.33, 1.85, 1.46 s | 544, 728, 633 |
+| 2 ms | All lookups wait | 421 | 0.81 s | 494 |
+| 2 ms | Only a call's first lookup waits | 582, 489 | 2.73, 2.55 s | 627, 683 |
+
+The likely cause is that a waiting lookup is often the one for which the kernel blocks all others, and the mount cannot
+tell it from a revalidation. The common case of few processes lost up to two thirds of its rate, so the queue was removed.
+
 ## Reads
 
 The kernel hides the error of a read-ahead, and requests the needed page again. Each request got a full timeout: 9.0 s for `--timeout=4s`. A one-page READ of the same thread within the range that has just timed out

@@ -116,7 +116,7 @@ func (s *Session) setAttributes(
 		return reply.Snapshot.Stat, nil
 	}
 	file := s.inodes[request.File.Inode]
-	if file != nil && ignoreGone(err) == nil {
+	if file != nil && remote.IgnoreGone(err) == nil {
 		applied := *request
 		if err == nil && request.Overwrite != nil {
 			protocol.SetPermissions.Copy(&applied.Attributes, &reply.Snapshot.Stat.Attributes)
@@ -201,7 +201,7 @@ func (h *openHandle) setOwnAttributes(
 	if h.Copy() != nil {
 		request.File = h.getTarget()
 		_, err := s.setAttributes(ctx, caller, request)
-		if request.Extended == nil && ignoreGone(err) == nil { // The next save replaces a copy that is gone.
+		if request.Extended == nil && remote.IgnoreGone(err) == nil { // The next save replaces a copy that is gone.
 			h.DeferAttributes(request)
 			return nil
 		}

@@ -180,7 +180,7 @@ func (h *openHandle) publishModifyTime(ctx context.Context) error {
 	if err == nil {
 		_, err = mutateAs(ctx, h.session, h.opener, mountrpc.SetAttributes, request, &request.ID)
 	}
-	return ignoreGone(err)
+	return remote.IgnoreGone(err)
 }
 
 // Close ends f, and does not block. The release of the locks that were taken through f, and the save of what the last

@@ -272,7 +272,7 @@ func (r *readReporter) reportDirectory(ctx context.Context, directory model.Inod
 	for hasMore := s.reads.HasReadBelow(reader, path); hasMore; {
 		page, err := s.remote.ReadDirectory(ctx, request)
 		if err != nil {
-			return ignoreGone(err)
+			return remote.IgnoreGone(err)
 		}
 		for _, entry := range page.Entries {
 			request.After = entry.Name
@@ -302,7 +302,7 @@ func (r *readReporter) reportFile(file model.FileRef, path reads.Path) {
 		defer s.mutex.Unlock()
 		request := &protocol.SetAttributesRequest{File: file, PathImportIndex: &importIndex}
 		_, err := mutateAs(s.remote.NewCallContext(), s, r.caller.Actor, mountrpc.SetAttributes, request, &request.ID)
-		return ignoreGone(err)
+		return remote.IgnoreGone(err)
 	})
 }
 
@@ -316,11 +316,4 @@ func (s *Session) forgetEndedReaders() {
 		}
 		return true
 	})
-}
-
-func ignoreGone(err error) error {
-	if remote.IsGone(err) {
-		return nil
-	}
-	return err
 }

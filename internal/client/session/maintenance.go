@@ -98,7 +98,7 @@ func (s *Session) refreshAllExtents(ctx context.Context, handles []*openHandle) 
 			if h.Failure() != nil {
 				return nil
 			}
-			return ignoreGone(h.refreshExtents(ctx))
+			return remote.IgnoreGone(h.refreshExtents(ctx))
 		})
 	}
 	return calls.Wait()

@@ -93,7 +93,7 @@ func (s *Session) findEntry(ctx context.Context, location model.Location) (*mode
 	}
 	entry, err := s.lookupName(ctx, location, remote.LookupOptions{})
 	if err != nil {
-		return nil, ignoreGone(err)
+		return nil, remote.IgnoreGone(err)
 	}
 	return &entry.Snapshot.Stat, nil
 }
