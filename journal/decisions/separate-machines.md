@@ -39,7 +39,7 @@ showed event batches failing with "the work is still in progress". The inferred 
 audit sent one HEAD for each in sequence, every batch that held such an event timed out, and its redelivery began the audit again.
 
 The HEADs are now concurrent and cached, and a due export no longer queues behind imports. This is **not confirmed**. An attempt to
-reproduce it on one overloaded machine was inconclusive. If it recurs, acknowledge each event by itself instead of each batch of ten.
+reproduce it on one overloaded machine was inconclusive. It recurred; [popular-keys-stalled-the-feed.md](../bugs/popular-keys-stalled-the-feed.md) has the cause.
 
 Edits of the most popular document also queued during the outage, at a file load of 0.1, on both versions. That is not diagnosed.
 
