@@ -104,6 +104,9 @@ func (c *call) setAttributes(ctx context.Context, request *protocol.SetAttribute
 	}
 	command := &namespace.SetAttributesCommand{Request: *request}
 	c.restrictAttributes(&command.Request.Attributes)
+	if isDirectory := request.File.Inode.Home() != 0; isDirectory && request.Mask&protocol.SetPermissions != 0 {
+		command.StoreTime = c.Syncer.GetStoreTime().UnixNano()
+	}
 	change := &mutation{operation: namespace.SetAttributes.ID, command: command}
 	if request.File.Inode == model.RootDirectory && request.Mask&protocol.SetPermissions != 0 {
 		return c.changeRootPermissions(ctx, change)

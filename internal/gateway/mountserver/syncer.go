@@ -2,6 +2,7 @@ package mountserver
 
 import (
 	"context"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -35,6 +36,8 @@ type Syncer interface {
 	CheckRenameSource(
 		ctx context.Context, location model.Location,
 	) (uncheckedTime int64, finishCheck func(ctx context.Context, isRenamed bool))
+	// GetStoreTime returns a time of the store's clock that has passed.
+	GetStoreTime() time.Time
 	// CheckNameLength fails with status.NameTooLong if the store refuses the key of an entry with name and kind,
 	// and with status.Unsupported if it would not list that key.
 	CheckNameLength(name string, kind model.Kind) error

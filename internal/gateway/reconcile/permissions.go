@@ -114,6 +114,9 @@ func (s *Service) StorePermissions(ctx context.Context) error {
 	return (&engine.PermissionCheck{Engine: s.engine}).CheckTree(ctx, model.RootDirectory)
 }
 
+// GetStoreTime returns a time of the store's clock that has passed.
+func (s *Service) GetStoreTime() time.Time { return s.bucket.GetTime() }
+
 // getStateTime returns a clock.Now since which the cluster has lost no state. A new cluster and a recovery start a new
 // term on every shard, so a node that leads none cannot tell.
 func (s *Service) getStateTime() time.Duration {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -98,24 +99,37 @@ func (e *Engine) lookupWithMetadata(ctx context.Context, location model.Location
 	}
 }
 
-// findFinalDefaults returns the defaults for the entries of directory id. They are final unless the store withholds a
-// marker.
-func (e *Engine) findFinalDefaults(ctx context.Context, id model.InodeID) (defaults Defaults, isFinal bool, err error) {
+// inheritance is what the unread entries of one directory inherit.
+type inheritance struct {
+	defaults Defaults
+	// isFinal is false if the store withholds a marker.
+	isFinal bool
+	// getHistory makes a query at its first call.
+	getHistory func() (permissionHistory, error)
+}
+
+// findUnreadInheritance returns the inheritance of directory id.
+func (e *Engine) findUnreadInheritance(ctx context.Context, id model.InodeID) (*inheritance, error) {
+	var prefix string
+	found := &inheritance{defaults: e.Defaults, isFinal: true}
+	found.getHistory = sync.OnceValues(func() (permissionHistory, error) { return e.readPermissionHistory(ctx, prefix) })
 	if e.LookupName == nil {
-		return e.Defaults, true, nil
+		return found, nil
 	}
 	directory, err := e.GetCurrentDirectory(ctx, id)
 	if err != nil {
-		return Defaults{}, false, err
+		return nil, err
 	}
-	lookupName := e.lookupWithMetadata
-	return e.findDefaults(ctx, directory.Prefix, func(ctx context.Context, location model.Location) (model.Stat, error) {
-		stat, err := lookupName(ctx, location)
-		if stat.PermissionSource == model.PermissionsUnreadable { // each directory below it would read that marker again
-			lookupName = e.LookupName
-		}
-		return stat, err
-	})
+	prefix, lookupName := directory.Prefix, e.lookupWithMetadata
+	found.defaults, found.isFinal, err = e.findDefaults(ctx, prefix,
+		func(ctx context.Context, location model.Location) (model.Stat, error) {
+			stat, err := lookupName(ctx, location)
+			if stat.PermissionSource == model.PermissionsUnreadable { // each directory below it would read that marker again
+				lookupName = e.LookupName
+			}
+			return stat, err
+		})
+	return found, err
 }
 
 // setImportAttributes sets the kind and the attributes of the import of object.
@@ -186,11 +200,10 @@ func (d Defaults) makeMetadata(entry *bucketsync.EntrySummary, object *bucket.Ob
 // setMetadata completes entries, which are in one directory. objects has an element for each of them.
 func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySummary, objects []*bucket.Object) error {
 	directory := entries[0].Location.Directory
-	var defaults Defaults
-	var isFinal bool
+	var inherited *inheritance
 	var err error
 	if slices.ContainsFunc(entries, func(entry bucketsync.EntrySummary) bool { return !IsUnverified(&entry) }) {
-		defaults, isFinal, err = e.findFinalDefaults(ctx, directory)
+		inherited, err = e.findUnreadInheritance(ctx, directory)
 	}
 	if err != nil {
 		return err
@@ -202,7 +215,7 @@ func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySumm
 			*metadata, err = e.describeUnverified(ctx, &entries[index], objects[index])
 			return err
 		}
-		*metadata, err = e.describeEntry(ctx, &entries[index], objects[index], defaults, isFinal)
+		*metadata, err = e.describeEntry(ctx, &entries[index], objects[index], inherited)
 		if err != nil || metadata.IsUnreadable || entries[index].Stat.Kind != model.KindDirectory || e.Permissions == nil {
 			return err
 		}
@@ -222,23 +235,29 @@ func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySumm
 	return err
 }
 
-// describeEntry is makeMetadata, with the writer of object and the permissions of its older versions.
+// describeEntry is makeMetadata, with the writer of object and the permissions that it has kept or inherited earlier.
 func (e *Engine) describeEntry(
-	ctx context.Context, entry *bucketsync.EntrySummary, object *bucket.Object, defaults Defaults, isFinal bool,
-) (namespace.Metadata, error) {
-	metadata := defaults.makeMetadata(entry, object)
+	ctx context.Context, entry *bucketsync.EntrySummary, object *bucket.Object, inherited *inheritance,
+) (metadata namespace.Metadata, err error) {
+	metadata = inherited.defaults.makeMetadata(entry, object)
 	needsDefaults := metadata.Missing&protocol.SetPermissions != 0 && !entry.Sync.KeepsPermissions
-	metadata.IsUnreadable = object != nil && object.Refusal != nil || needsDefaults && !isFinal
-	if object == nil || metadata.IsUnreadable {
+	metadata.IsUnreadable = object != nil && object.Refusal != nil || needsDefaults && !inherited.isFinal
+	if metadata.IsUnreadable {
 		return metadata, nil
 	}
-	metadata.Writer = e.identifyImportWriter(ctx, &entry.Sync, object)
-	if isPlainMarker := needsDefaults && isMarker(object); !isPlainMarker && !entry.Sync.HasUnreadPredecessor {
-		return metadata, nil
+	stored := metadata.Attributes
+	if object != nil {
+		metadata.Writer = e.identifyImportWriter(ctx, &entry.Sync, object)
 	}
-	err := e.inheritUnreadPermissions(ctx, &metadata, &entry.Sync, &object.ObjectRef)
-	if err == nil {
-		e.storeUnreadPermissions(ctx, &metadata, object, defaults)
+	hasPredecessor := object != nil && (needsDefaults && isMarker(object) || entry.Sync.HasUnreadPredecessor)
+	if hasPredecessor {
+		err = e.inheritUnreadPermissions(ctx, &metadata, &entry.Sync, &object.ObjectRef)
+	}
+	if err == nil && needsDefaults && metadata.Missing&protocol.SetPermissions != 0 {
+		err = e.inheritFormerPermissions(ctx, inherited, &metadata, entry, object)
+	}
+	if err == nil && object != nil && (hasPredecessor || metadata.Attributes != stored) {
+		e.storeUnreadPermissions(ctx, &metadata, object, inherited.defaults)
 	}
 	return metadata, err
 }

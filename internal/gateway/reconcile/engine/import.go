@@ -195,7 +195,10 @@ func (e *Engine) deliverVersion(
 		if err := e.addSkippedPermissions(ctx, request, object, state); err != nil {
 			return err
 		}
-		err = e.describeMarker(ctx, request, object)
+		err = e.addFormerPermissions(ctx, request, object, state)
+		if err == nil {
+			err = e.describeMarker(ctx, request, object)
+		}
 		if err != nil {
 			return err
 		}

@@ -28,6 +28,7 @@ import (
 //	hide   mkdir with mode 0700
 //	close  chmod 0700
 //	open   chmod 0777
+//	give   chown to a new user
 //	touch  sets the mtime
 //	HIDE   a marker with mode 0700
 //	MARK   a marker with a new owner and group, and mode 0770
@@ -226,7 +227,12 @@ func (p *modelPermissions) checkDirectories(expectsMarks bool) {
 // runPermissionOperation runs the file verbs of this file. file is the entry at location, or nil.
 func (m mount) runPermissionOperation(verb string, location model.Location, file *model.Snapshot) (err error) {
 	request := protocol.SetAttributesRequest{ID: m.newID(), Mask: protocol.SetMode}
+	var storeTime int64
 	switch verb {
+	case "give":
+		m.advanceClock()
+		request.Mask, request.Attributes.UID = protocol.SetUID, uint32(request.ID.Sequence)
+		storeTime = m.bucket.GetTime().UnixNano()
 	case "hide":
 		create := protocol.CreateRequest{ID: request.ID, Location: location, Kind: model.KindDirectory}
 		create.Attributes.Mode = 0o700
@@ -241,7 +247,8 @@ func (m mount) runPermissionOperation(verb string, location model.Location, file
 	}
 	if file != nil {
 		request.File, m.oracle.hasChmod = model.FileRef{Location: location, Inode: file.Stat.Inode}, true
-		_, err = runMutation(m, namespace.SetAttributes, namespace.SetAttributesCommand{Request: request})
+		_, err = runMutation(m, namespace.SetAttributes,
+			namespace.SetAttributesCommand{Request: request, StoreTime: storeTime})
 	}
 	return err
 }
@@ -311,5 +318,39 @@ func TestRandomSchedulesGiveADirectoryAndItsMarkerEqualPermissions(t *testing.T)
 	checkRandomSchedules(t, func(random *rand.Rand) scenario {
 		return generateMarkerScenario(random, "touch d; close d; open d; close e; MARK d/; MARK d/; MARK e/; PUT d/; "+
 			"rename d e; rename e d")
+	})
+}
+
+// checkOwners follows the convergence, and looks up each object. All have inherited the default owner.
+func (p *modelPermissions) checkOwners() {
+	w := p.world
+	w.startActor("check owners", false, func() {
+		m := mount{w, w.newEngine(caller{world: w})}
+		for _, key := range slices.Sorted(maps.Keys(w.readBucket())) {
+			if strings.HasSuffix(key, "/") {
+				continue
+			}
+			_, file, err := m.lookupPath(key)
+			if file == nil || file.Stat.Attributes.UID != 0 {
+				w.reportViolation("key %q has the entry %+v and the error %v, expected owner 0", key, file, err)
+			}
+		}
+	})
+	w.runUntilIdle()
+}
+
+func TestRandomSchedulesOfAChownLeaveTheOwnerOfEachObject(t *testing.T) {
+	operations := parseProgram("give d; give d; give e; give d/s; stat d/a; stat d/s/a; list d; list d/s; import d; " +
+		"rename d e; rename e d")
+	checkRandomSchedules(t, func(random *rand.Rand) scenario {
+		s := scenario{setup: parseProgram("PUT d/a; PUT d/s/a; PUT d/s/b; PUT d/t/; PUT d/t/a"), expectsDefaultOwner: true}
+		s.hasPermissions, s.usersFirst = true, random.IntN(2) > 0
+		if random.IntN(2) == 0 {
+			s.program = parseProgram("give d; PUT d/a; PUT d/s/b")
+		}
+		for range 2 + random.IntN(4) {
+			s.program = append(s.program, operations[random.IntN(len(operations))])
+		}
+		return s
 	})
 }

@@ -47,6 +47,8 @@ type scenario struct {
 	secretPrefix string
 	// expectsMarks means that program changes no permissions on the file side.
 	expectsMarks bool
+	// expectsDefaultOwner means that program creates no key.
+	expectsDefaultOwner bool
 	settings
 }
 
@@ -65,6 +67,9 @@ func checkScenario(s scenario, newChooser func() chooser) error {
 		w.checkConvergence()
 		if s.hasPermissions && w.violation == nil {
 			w.permissions.checkDirectories(s.expectsMarks)
+		}
+		if s.expectsDefaultOwner && w.violation == nil {
+			w.permissions.checkOwners()
 		}
 		if w.violation == nil && !isTracing {
 			break

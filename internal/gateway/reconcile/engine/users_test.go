@@ -159,7 +159,7 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 		request := protocol.CreateRequest{ID: m.newID(), Location: location, Kind: model.KindDirectory}
 		request.Attributes = m.engine.Defaults.Directory
 		_, err = runMutation(m, namespace.Create, namespace.CreateCommand{Request: request})
-	case "hide", "close", "open", "touch":
+	case "hide", "close", "open", "give", "touch":
 		return m.runPermissionOperation(verb, location, file)
 	}
 	if file == nil {

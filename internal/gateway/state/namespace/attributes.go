@@ -73,6 +73,7 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	if entry.IsDirectory() && request.Mask&protocol.SetModifyTime != 0 {
 		supersedeTouches(txn, entry)
 	}
+	entry.recordFormerPermissions(previous, command.StoreTime)
 	entry.restrictSuperseded(txn, request.Mask)
 	if entry.Stat.Inode == model.RootDirectory {
 		entry.ReportInheritanceChange(txn, previous)

@@ -81,6 +81,8 @@ type EntrySync struct {
 	IsFromEvent bool
 	// DeliveryTime is that of the last Metadata that the entry of a directory has had from its marker.
 	DeliveryTime int64
+	// FormerPermissions are those that programs have changed in the entry of a directory, oldest first.
+	FormerPermissions []FormerPermissions
 }
 
 // PermissionChange selects the permissions that file programs have set, the last one at Time.

@@ -597,8 +597,8 @@ func (z *DirectorySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -732,6 +732,14 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsFromEvent)
 	o = msgp.AppendInt64(o, z.DeliveryTime)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerPermissions)))
+	for za0003 := range z.FormerPermissions {
+		o, err = z.FormerPermissions[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerPermissions", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -1253,6 +1261,27 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerPermissions")
+			return
+		}
+		if cap(z.FormerPermissions) >= int(zb0011) {
+			z.FormerPermissions = (z.FormerPermissions)[:zb0011]
+		} else {
+			z.FormerPermissions = make([]FormerPermissions, zb0011)
+		}
+		for za0003 := range z.FormerPermissions {
+			bts, err = z.FormerPermissions[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerPermissions", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1337,7 +1366,10 @@ func (z *EntrySync) Msgsize() (s int) {
 	} else {
 		s += z.ReplacedPermissions.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size
+	s += msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.FormerPermissions {
+		s += z.FormerPermissions[za0003].Msgsize()
+	}
 	return
 }
 

@@ -53,6 +53,8 @@ type SaveCommand struct {
 type SetAttributesCommand struct {
 	Origin  Origin
 	Request protocol.SetAttributesRequest
+	// StoreTime is set for a change of a directory's permissions. It precedes that on the store's clock.
+	StoreTime int64
 }
 
 // RemoveCommand is the request of Remove.

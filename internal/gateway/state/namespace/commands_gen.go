@@ -1916,8 +1916,8 @@ func (z *SaveCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetAttributesCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Origin")
@@ -1928,6 +1928,7 @@ func (z *SetAttributesCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Request")
 		return
 	}
+	o = msgp.AppendInt64(o, z.StoreTime)
 	return
 }
 
@@ -1956,6 +1957,14 @@ func (z *SetAttributesCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StoreTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoreTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1970,7 +1979,7 @@ func (z *SetAttributesCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetAttributesCommand) Msgsize() (s int) {
-	s = 1 + z.Origin.Msgsize() + z.Request.Msgsize()
+	s = 1 + z.Origin.Msgsize() + z.Request.Msgsize() + msgp.Int64Size
 	return
 }
 

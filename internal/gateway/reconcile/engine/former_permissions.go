@@ -1,0 +1,146 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+// An object that no gateway has read inherits the permissions that its directory had when its key was created, as it
+// would have if a gateway had read it then. See journal/bugs/owner-depends-on-listing.md.
+
+// permissionHistory has the former permissions that the keys under one prefix have inherited, oldest first.
+type permissionHistory []namespace.FormerPermissions
+
+// readPermissionHistory returns that of the nearest directory at or above prefix that has its own permissions.
+func (e *Engine) readPermissionHistory(ctx context.Context, prefix string) (history permissionHistory, _ error) {
+	if e.LookupName == nil {
+		return nil, nil
+	}
+	var locations []model.Location
+	_, _, err := e.findDefaults(ctx, prefix, func(ctx context.Context, location model.Location) (model.Stat, error) {
+		stat, err := e.LookupName(ctx, location)
+		if stat.PermissionSource == model.PermissionsOwn {
+			locations = []model.Location{location}
+		} else if locations != nil {
+			locations = append(locations, location)
+		}
+		return stat, err
+	})
+	for index := 0; err == nil && index < len(locations) && (index == 0 || len(history) > 0); index++ {
+		var entry *bucketsync.EntrySummary
+		entry, err = e.GetSummary(ctx, locations[index])
+		switch {
+		case entry == nil:
+		case index == 0:
+			history = slices.Clone(entry.Sync.FormerPermissions)
+		case entry.Sync.Move != nil: // Its keys were created below another directory.
+			history = permissionHistory{{Attributes: entry.Stat.Attributes, EndTime: history[len(history)-1].EndTime}}
+		}
+	}
+	return history, err
+}
+
+// applyTo gives the permissions in missing of attributes, which belong to a key of kind, their values at creationTime.
+func (h permissionHistory) applyTo(
+	attributes *model.Attributes, missing protocol.AttributeMask, kind model.Kind, creationTime int64, defaults Defaults,
+) {
+	index := slices.IndexFunc(h, func(former namespace.FormerPermissions) bool { return creationTime < former.EndTime })
+	if index < 0 {
+		return
+	}
+	defaults = defaults.InheritFrom(h[index].Attributes)
+	inherited := &defaults.File
+	if kind == model.KindDirectory {
+		inherited = &defaults.Directory
+	}
+	(missing & protocol.SetPermissions).Copy(attributes, inherited)
+}
+
+// findCreationTime returns the time of the oldest version that object continues. origin is object, or the version of
+// which a move has made it a copy.
+func (e *Engine) findCreationTime(
+	ctx context.Context, history permissionHistory, object *bucket.Object, origin *model.ObjectRef,
+) (int64, error) {
+	creationTime, count := object.LastModified.UnixNano(), 0
+	if object.IsReplica { // Its time is that of its source, and it can have arrived just now.
+		return math.MaxInt64, nil
+	}
+	if creationTime < history[0].EndTime {
+		return creationTime, nil
+	}
+	err := e.Store.ScanHistory(ctx, origin.Key, func(version *bucket.Version) bool {
+		if count == 0 && version.Version != origin.Version {
+			return true
+		}
+		if count++; !version.IsDeleteMarker {
+			creationTime = min(creationTime, version.LastModified.UnixNano())
+		}
+		return !version.IsDeleteMarker && count < maxPredecessorCount && creationTime >= history[0].EndTime
+	})
+	return creationTime, err
+}
+
+// findPrefixTime returns the time of the oldest among the first objects of directory id.
+func (e *Engine) findPrefixTime(ctx context.Context, id model.InodeID) (int64, error) {
+	directory, err := e.getDirectory(ctx, id)
+	if err != nil || directory.Sync.Move != nil { // It precedes that move, whose copies have later times.
+		return 0, IgnoreStale(err)
+	}
+	page, err := e.Store.List(ctx, bucket.ListRequest{Prefix: directory.Prefix, Limit: probeKeyCount})
+	if err != nil {
+		return 0, err
+	}
+	oldestTime := int64(math.MaxInt64)
+	for _, version := range page.Versions {
+		oldestTime = min(oldestTime, version.LastModified.UnixNano())
+	}
+	return oldestTime, nil
+}
+
+// inheritFormerPermissions completes metadata, which object, possibly nil, gives the unread entry.
+func (e *Engine) inheritFormerPermissions(
+	ctx context.Context, inherited *inheritance, metadata *namespace.Metadata, entry *bucketsync.EntrySummary,
+	object *bucket.Object,
+) error {
+	history, err := inherited.getHistory()
+	if len(history) == 0 || err != nil {
+		return err
+	}
+	var creationTime int64
+	switch {
+	case entry.Stat.Kind == model.KindDirectory:
+		creationTime, err = e.findPrefixTime(ctx, entry.Stat.Inode)
+	case object != nil:
+		origin := cmp.Or(entry.Sync.FormerSource, entry.Sync.ImportedSource, &object.ObjectRef)
+		creationTime, err = e.findCreationTime(ctx, history, object, origin)
+	}
+	history.applyTo(&metadata.Attributes, metadata.Missing, metadata.Kind, creationTime, e.Defaults)
+	return err
+}
+
+// addFormerPermissions completes request, if a lookup or a scan has found object without an event. The first stat
+// reads an object again that an event has announced in an unlisted directory.
+func (e *Engine) addFormerPermissions(
+	ctx context.Context, request *keytable.Import, object *bucket.Object, state keyState,
+) error {
+	if request.Mode != keytable.ImportCurrent && !isMarker(object) || request.Mode.IsRecovery() ||
+		state.Record.Base.Exists() || request.IsUnreadable || request.Missing&protocol.SetPermissions == 0 {
+		return nil
+	}
+	history, err := e.readPermissionHistory(ctx, getParentPrefix(object.Key))
+	if len(history) == 0 || err != nil {
+		return err
+	}
+	creationTime, err := e.findCreationTime(ctx, history, object, &object.ObjectRef)
+	history.applyTo(&request.Attributes, request.Missing, request.Kind, creationTime, e.Defaults)
+	return err
+}
