@@ -60,6 +60,8 @@ func TestTopRanksHostsDirectoriesAndContendedLocks(t *testing.T) {
 	load := admintest.GetReport[admin.Load](f, "top", "--limit", "2")
 	require.Len(t, load.Locks, 2)
 	require.Equal(t, 26, load.LockCount)
+	require.Equal(t, []string{"h1"}, load.Locks[0].Waiters)
+	waitForPageText(f, "/", `"contended">1</td><td class="name">h1</td>`)
 	require.Equal(t, "claims/sequence.lock", admintest.GetReport[[]admin.Lock](f, "locks", "list")[0].Path)
 	f.RequireCommandError("--limit 0 is not between", "top", "--limit", "0")
 }
