@@ -30,6 +30,10 @@ Against the quietest earlier run, the tree moves 18% slower: that is the price o
 3 million files in 90 s on 32 cores permit about 900 µs per file for gateways and store together, and the study aimed at 700. They take 1,050 to 1,170 here, with one store node.
 The profile is flat: bucket requests 28%, appliers 9%, queries 8%, flushes 4%, events 5%, allocation 15% across those.
 
+A later profile of 80,000 files had 840 µs in the gateways and 320 µs in the store. Its largest avoidable part was
+`encoding/xml` for the response of each copy, 2.4% of the gateways' time, which the scanner of listings now reads. The
+gain is below the noise of a run. The HEAD before each delete is about 7%, and the response of `DeleteObjects` 1.6%.
+
 | Option | Why not |
 |---|---|
 | Replace the HEAD before a delete with listings | A listing costs as much as 12 HEADs, and a claim has 10 files. It would gain only for a flat directory. |

@@ -49,6 +49,31 @@ the mean, and recovery took 9 s. The capacity of that setup was not measured.
 
 That an open gate costs nothing was not measured: the noise was far above any such cost.
 
+## When PUTs flood too
+
+The same command at `520a4495`, whose imports acknowledge the events of versions that they have handled. These are
+single runs on 4 cores of a machine with load averages of 250 to 1,400, and equal runs differed by a factor of 2. None had
+a violation, a failed operation or a lapsed leader.
+
+| Offered | Options | File operations/s | Events/s | Both | Recovery, s |
+|---|---|---|---|---|---|
+| Capacity | `--surge 3.5` | 4,099 | 1,352 | 5,451 | 1 |
+| 4.3 times the file load | `--surge 15 --object-surge 3.5` | 3,879 | 1,317 | 5,196 | none in 12 |
+| 3.4 times both, 18 s | `--surge 12` | 2,422 | 3,384 | 5,806 | 9 |
+| The same for 36 s | `--surge 12 --duration 72s` | 976 | 3,436 | 4,412 | 10 |
+| 5.1 times both, 45 s | `--surge 18 --duration 90s` | 1,411 | 4,462 | 5,873 | 15 |
+
+File operations and events together stay above 80% of capacity, and the collapse above is gone. **File operations alone
+get 24 to 59%**, because the flood's imports take the rest. The profile is flat, and no event is received twice.
+
+A larger share for hosts does not reach 80% either, and leaves a backlog that outlasts the run:
+
+| Weight of hosts, for 36 s at 3.4 times both | File operations/s | Worst import lag, s | Recovery, s |
+|---|---|---|---|
+| 1 (kept) | 976 | 32 | 10 |
+| 4 | 1,779 | 35 | 23 |
+| 12 | 1,696 | 54 | none in 24 |
+
 ## What failed
 
 Single runs of `--load 0.02 --surge 12 --object-surge 3`, before the last four choices above.
