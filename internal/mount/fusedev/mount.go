@@ -126,16 +126,13 @@ func mountWithHelper(directory string, options Options) (int, error) {
 	return 0, fmt.Errorf("%s sent no descriptor", fusermountProgram)
 }
 
-// readAheadBytes keeps four READs in progress while a program consumes the previous four.
-const readAheadBytes = 4 * MaxTransferBytes
-
 // raiseReadAhead lets the kernel send this mount full-sized READs instead of 128 KiB ones. Only root can.
 func raiseReadAhead(directory string) {
 	mounts, _ := listOwnMounts(directory)
 	if len(mounts) > 0 {
 		top := mounts[len(mounts)-1]
 		path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", top.Major, top.Minor)
-		_ = os.WriteFile(path, fmt.Append(nil, readAheadBytes>>10), 0)
+		_ = os.WriteFile(path, fmt.Append(nil, 2*MaxTransferBytes>>10), 0)
 	}
 }
 
