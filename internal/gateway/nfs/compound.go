@@ -162,17 +162,39 @@ func (c *compound) appendResults(results io.WriterTo) error {
 	return err
 }
 
-// decodeAndRun decodes PUTFH and WRITE in place. The generated decoders would copy their bytes into growing buffers.
+func readStateID(input *oncrpc.Decoder) nfsv4.Stateid4 {
+	id := nfsv4.Stateid4{Seqid: input.ReadUint32()}
+	copy(id.Other[:], input.ReadFixed(len(id.Other)))
+	return id
+}
+
+// decodeAndRun decodes the frequent operations in place. The generated decoders allocate for each field.
 func (c *compound) decodeAndRun(number nfsv4.NfsOpnum4) error {
 	input := &c.call.Arguments
 	switch number {
 	case nfsv4.OP_PUTFH:
 		input.ReadUint32()
 		return c.putFileHandle(input.ReadOpaque(nfsv4.NFS4_FHSIZE))
+	case nfsv4.OP_SEQUENCE:
+		input.ReadUint32()
+		var arguments nfsv4.Sequence4args
+		copy(arguments.SaSessionid[:], input.ReadFixed(len(arguments.SaSessionid)))
+		arguments.SaSequenceid, arguments.SaSlotid = input.ReadUint32(), input.ReadUint32()
+		arguments.SaHighestSlotid, arguments.SaCachethis = input.ReadUint32(), input.ReadUint32() != 0
+		if input.HasFailed {
+			return errBadXDR
+		}
+		return c.beginRequest(&arguments)
+	case nfsv4.OP_READ:
+		input.ReadUint32()
+		arguments := nfsv4.Read4args{Stateid: readStateID(input), Offset: input.ReadUint64(), Count: input.ReadUint32()}
+		if input.HasFailed {
+			return errBadXDR
+		}
+		return c.readFile(&arguments)
 	case nfsv4.OP_WRITE:
 		input.ReadUint32()
-		arguments := nfsv4.Write4args{Stateid: nfsv4.Stateid4{Seqid: input.ReadUint32()}}
-		copy(arguments.Stateid.Other[:], input.ReadFixed(len(arguments.Stateid.Other)))
+		arguments := nfsv4.Write4args{Stateid: readStateID(input)}
 		arguments.Offset, arguments.Stable = input.ReadUint64(), nfsv4.StableHow4(input.ReadUint32())
 		arguments.Data = input.ReadOpaque(oncrpc.MaxRecordBytes)
 		if input.HasFailed {
@@ -194,8 +216,6 @@ func (c *compound) decodeAndRun(number nfsv4.NfsOpnum4) error {
 
 func (c *compound) dispatchOperation(operation nfsv4.NfsArgop4) error {
 	switch operation := operation.(type) {
-	case *nfsv4.NfsArgop4_OP_SEQUENCE:
-		return c.beginRequest(&operation.Opsequence)
 	case *nfsv4.NfsArgop4_OP_EXCHANGE_ID:
 		return c.exchangeID(&operation.OpexchangeId)
 	case *nfsv4.NfsArgop4_OP_DESTROY_CLIENTID:
@@ -283,8 +303,6 @@ func (c *compound) dispatchFileOperation(operation nfsv4.NfsArgop4) error {
 		return c.downgradeOpen(&operation.OpopenDowngrade)
 	case *nfsv4.NfsArgop4_OP_CLOSE:
 		return c.closeFile(operation.Opclose.OpenStateid)
-	case *nfsv4.NfsArgop4_OP_READ:
-		return c.readFile(&operation.Opread)
 	case *nfsv4.NfsArgop4_OP_COMMIT:
 		return c.commitFile()
 	case *nfsv4.NfsArgop4_OP_LOCK:
