@@ -16,3 +16,4 @@ still refers to the open, and if it drops that reference after the process has, 
 With the last, 0 of 1,100 and 0 of 600 rounds were stale. Lock holders are exempt, because their unlock publishes and the program does wait for that.
 
 **What remains.** A client whose kernel thread is delayed for more than 200 ms, a change of the shard's leader in that time, a lookup by another name of a hard link, and a lookup that a page of a listing answers.
+All but the first were closed later: see [nfs-known-issues.md](../decisions/nfs-known-issues.md).

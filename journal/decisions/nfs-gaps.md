@@ -123,3 +123,5 @@ Each of those now stores the published revision as a stored view without extents
 
 `TestConcurrentReadersNeitherMixNorRegressUnderPuts` failed once at a load average above 200: `open` returned `ESTALE`. The probable cause is that the guest stalled for longer than
 `redirectDuration` between its retries, so that a LOOKUP brought a used handle back. It is not traced or fixed.
+
+This, and what the earlier sections leave open, continues in [nfs-known-issues.md](nfs-known-issues.md).
