@@ -350,6 +350,7 @@ func (m *model) writeHandle(h *handle, offset int, data string) {
 		h.file.markOptionalPreviews()
 	}
 	if h.flags&unix.O_SYNC != 0 {
+		h.hasUnsyncedAppends = false // The write includes an fsync.
 		m.saveHandle(h)
 	}
 }

@@ -276,3 +276,6 @@ reopen under a lock on another file advances the handle:
 fsync fails for an edit that only the flock of another thread has preceded:
   t0 open 2 a CREAT|RDWR; t0 write 2 xxxx 0; t0 close 2; t0 thread 2; t0 open 3 a RDWR; t0 open 4 a RDWR;
   t0 open 5 a RDONLY; t2 flock 4 exclusive; t0 write 3 y 0; t0 flock 4 exclusive; t0 read 3; t0 fsync 5
+fsync after a synchronous append has no changes of its own:
+  t0 open 7 a CREAT|TRUNC|WRONLY; t0 write 7 hhh 0; t0 close 7; t0 open 8 a CREAT|RDWR; t0 write 8 D 0;
+  t1 open 54 a APPEND|CREAT|SYNC|TRUNC|WRONLY; t1 write 54 m 5; t1 fsync 54
