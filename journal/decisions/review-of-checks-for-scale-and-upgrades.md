@@ -47,6 +47,25 @@ Nobody else has reviewed these repairs. Each passed five runs.
 | `TestKnownBugKillOfAnIdleForkMakesItsParentsStoresAConflictCopy` | The fork inherits the descriptor | Same assertion, in two variants, and independent of other tests' write-backs. A fork without a descriptor is no longer covered |
 | `TestTakeoverThatIsKilledLosesNoSavedByte` (new, then loosened; undeclared) | The first `fsync` after the mount's end may fail with any error | It must still fail, and the second with `ENOTCONN`. The content is checked as before |
 
+### Restored later
+
+A second reviewer, who wrote none of those changes, restored what could be. Nobody else has reviewed the results.
+
+| Check | Verdict |
+|---|---|
+| `TestScanHealsLostEventsWithoutACheckOfEachFile` | **Restored:** at most two checks for each directory, plus 4, as at first. That is 84, and runs take 42 to 44. The host stops before the restart, so it reports nothing twice. A build that checks every tenth file fails with 129 |
+| `TestColdReadTakesThreeRequestsInTwoSteps` | **Restored:** a request may repeat only as often as the new `duplexfs_bucket_hedged_requests_total` grows. The review had missed that a listing of the whole directory was ignored too. That is now held until the read ends; a needless one in the background would still pass |
+| `TestTakeoverThatIsKilledLosesNoSavedByte` | **Restored:** `ECONNABORTED` or `ENOTCONN`. The kernel chooses between the two |
+| Differential model: "is a reopen a use?" | **Decided:** it is, as an `fstat` is. The rejection had also hidden a wrong prediction, after a lock on another file. One exception keeps the former prediction, for a current handle that expects an empty file |
+| Differential model: the lock of another thread | **Decided:** a write whose thread held no lock is an unlocked edit, so another handle's `fsync` fails. The first prediction, success, was wrong |
+| `TestRequestCountsOfImportsFromEvents` | **Stays at 4 HEADs and a listing.** It is exact, and one HEAD cannot keep an unread version's permissions. Two HEADs repeat that of the current version; that waste remains |
+| `TestFamilyHasTheOrphansOfASubreaperUntilItsDescriptorCloses` | **Stays.** `/proc` shows neither who is a subreaper nor a former parent, so the process that it used to exempt equals an orphan of `set -m`. An exemption would break P5 |
+| The four repairs above (aa6bd8cb) | **Accepted**, from reading. Each adds a case or removes an excuse. A kill counts as survived only if the mount then answers |
+
+Of seeds 0 to 2,999 of the differential test, before that exception, two failed. Neither has a reopen, or an `fsync` under a lock.
+In 2507 the model lacked the `fsync` of an `O_SYNC` append, which it now has. **2919 is open:** one process extends a file by its path, another saves an earlier edit by a rename, and the first then writes, locks
+and closes. The model expects no error from that close, and the mount returns `EIO`. Which is right was not traced.
+
 ## As strict or stricter
 
 | Check | Change |

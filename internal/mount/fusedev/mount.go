@@ -81,7 +81,8 @@ func mountDirectly(directory string, options Options) (int, error) {
 	if options.NoExec {
 		flags |= unix.MS_NOEXEC
 	}
-	data := append(options.listDriverOptions(), fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=%d", descriptor, unix.S_IFDIR, os.Getegid()))
+	data := append(options.listDriverOptions(),
+		fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=%d", descriptor, unix.S_IFDIR, os.Getegid()))
 	fileSystemType := "fuse." + subtype
 	if options.isGuard {
 		fileSystemType = "fuse." + guardSubtype
@@ -101,7 +102,8 @@ func mountWithHelper(directory string, options Options) (int, error) {
 	defer unix.Close(sockets[0])
 	helperSocket := os.NewFile(uintptr(sockets[1]), "helper socket")
 	defer helperSocket.Close()
-	data := append(options.listDriverOptions(), "fsname="+strings.NewReplacer(`\`, `\\`, ",", `\,`).Replace(options.Source), "subtype="+subtype)
+	data := append(options.listDriverOptions(),
+		"fsname="+strings.NewReplacer(`\`, `\\`, ",", `\,`).Replace(options.Source), "subtype="+subtype)
 	if options.ReadOnly {
 		data = append(data, "ro")
 	}
@@ -114,7 +116,8 @@ func mountWithHelper(directory string, options Options) (int, error) {
 		return 0, err
 	}
 	control := make([]byte, unix.CmsgSpace(4))
-	_, controlLength, _, _, err := unix.Recvmsg(sockets[0], make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC|unix.MSG_DONTWAIT)
+	_, controlLength, _, _, err := unix.Recvmsg(sockets[0], make([]byte, 1), control,
+		unix.MSG_CMSG_CLOEXEC|unix.MSG_DONTWAIT)
 	if err != nil {
 		return 0, fmt.Errorf("receive the descriptor from %s: %w", fusermountProgram, err)
 	}

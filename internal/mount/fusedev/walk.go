@@ -13,7 +13,8 @@ import (
 const walkTimeout = 2 * time.Second
 
 // WalkPath makes the kernel look up names from the mount's root, which moves its entry of a directory that is
-// found under a new name. No notification does that. The kernel refuses while another rename is in progress, so those are delayed.
+// found under a new name. No notification does that. The kernel refuses while another rename is in progress, so those
+// are delayed.
 func (d *Device) WalkPath(names []string) {
 	path, done := filepath.Join(d.directory, filepath.Join(names...)), make(chan struct{})
 	d.renames.changeCloseCount(1)
