@@ -60,6 +60,33 @@ A to G of the design study, under which an unlock saves one file and no attribut
 
 Not ported: hidden writes, rotation, the wait for another thread's rewrite, saves of an ancestor's writes by a rename, the list of a handle's resizes, and the first write's report.
 
+## Where the lines of `client/` and `mount/` go
+
+The target was 12,000 lines. There are 26,000 without tests, or 20,700 without comments and blank lines. Each file
+counts for the rule that most of it serves.
+
+| Rule of the contract | Lines |
+|---|---|
+| Snapshots, saves and appends (P1, P2, P4) | 6,010 |
+| Names, listings, and directories that move or empty | 2,770 |
+| Mounting, the request loop, callers and wiring | 2,530 |
+| No rule: speed | 2,350 |
+| Leases, fencing and timeouts (P5, P7) | 2,300 |
+| Locks, and locks on other files | 1,840 |
+| One kernel inode for each snapshot | 1,730 |
+| Attributes and permissions | 1,580 |
+| Races, unread bytes and killed writers (P6) | 1,530 |
+| Takeover of a mount or an NFS host | 1,290 |
+| History and sync state | 930 |
+| `mmap` | 870 |
+| Lost events and strict mode | 270 |
+
+A search for code to delete found almost none. `deadcode` reports nothing in these packages, and no function is used only by
+tests. The largest of 83 repetitions of five lines or more are mostly imports, method prologues, and the fixed
+answers of `versionsfs`. One duplicate function went, and so did the guess at the end of an append and a takeover's
+handshake, although the exact rule for appends is longer. Without the row for speed, twice the target would remain. So only a smaller
+contract reaches it: with shared opens as the only mode, for example, the kernel's inodes and most of `mmap` would go.
+
 ## Cost beside open files
 
 `BenchmarkFileLifeBesideOpenFiles` creates, locks, writes, closes, renames and unlinks a file, without FUSE. In three runs of 300 on four loaded cores, the host
@@ -110,6 +137,4 @@ and 496, 532 and 671 µs after, with 130 and 124 allocations. The noise is as la
 
 ## Open
 
-- State is plain data behind one mutex, but has pointers, timers and channels. Nothing serializes it yet.
-- `client/` and `mount/` have over 22,000 lines, against a target of 12,000. Each mechanism above has tests of the contract or of documented behaviour, so less code needs a smaller contract.
 - A save names a lock file as its guard only if the lock is still held at the save. The old mount also counts one that was held at the first write.

@@ -76,9 +76,25 @@ That is 19% below the old mount and 28% above 02de6a0, whose kernel cached direc
 15,501 `LOOKUP` and 3,258 `GETATTR` requests against its 8,015 and 2,357, 87,000 calls of `clock_gettime` against
 42,000, and 1,039 of `openat` against 102.
 
+## CPU after tuning
+
+The mounts' CPU in µs for each file operation of `bench claims --hosts 4 --gateways 1 --stores 1 --sparse --duration 30s
+--product-binary FILE`, on four cores of a loaded machine. Each column has one seed.
+
+| Mount | Alternating, `--load 0.02` | Both at once, `--load 0.01` |
+|---|---|---|
+| 780fff10 | 203, 243, 247, 242 | 303, 308, 278 |
+| 02de6a0 | 230, 216, 237, 240 | 290, 294, 270 |
+
+The alternating runs differ by less than their noise. Side by side, the mount needs 3 to 5% more than 02de6a0, so the
+target of no more is narrowly missed. In a profile, the read of the caller's system call at a file's lookup has 4%,
+and it spares each open a round trip. The checker found 4 to 27 violations in each run of 02de6a0, which retains no
+copies, and none in the others.
+
 ## Outside suites
 
 pjdfstest passes 6,870 of 8,798, the same number as on the old mount. fsx passes 20,000 operations with seeds 1 to 3.
+Both gave the same results again after the last changes of cluster version 4.
 A mount built with the race detector reported nothing in the tests of 14 files about entries, pages and locks.
 
 ## Open
