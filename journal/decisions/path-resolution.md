@@ -96,3 +96,34 @@ return before it is durable and visible on other hosts. `tar x` waits in the sam
 - A read stayed at 3 round trips. Its open outlasted the kernel's 20 ms of attributes, so the first `read` asked the gateway again. That interval now starts when the open ends.
 - Pages for every new directory took 6% of the gateways' CPU at 1x on separate machines, mostly in Pebble's seeks, and half of them were refused. A root mount now
   reads one key instead, and the page of a directory with many subdirectories ends early.
+
+## A page of one name
+
+The rewritten mount had lost that last rule, and each page also scheduled a listing of its directory, in case the host
+crashed before it reported its use. At 1x on separate machines, pages were 8% of a gateway's CPU, and the listings helped
+to raise the bill to $3,900 a day.
+
+A mount that can read its caller's path now asks for what the call needs:
+
+| The call in the directory that it looks up | Request |
+|---|---|
+| Goes on to a subdirectory, or opens an existing file for writing | None. No page could answer |
+| Has one last name | A page of that name: one read without a scan, and a check of that name alone |
+| Renames, ends at the directory, or is unknown | The first 128 entries |
+
+`git status` looks up many names of each directory without a listing, and would pay a round trip for each. So a second name
+within the lease of one, or a third within that of a whole page, selects whole pages for 0.5 s. That case was not timed.
+The request is an ordinary one with a limit of 1, which an older gateway answers with a range.
+
+`bench claims --hosts 100 --stores 1 --round-trip 2ms --load 0.06 --duration 64s --sparse`, one pair on a busy machine:
+
+| | Whole pages | One name |
+|---|---|---|
+| Gateways; mounts, µs per file operation | 469; 263 | 432; 271 |
+| Pages, share of the gateways' CPU | 7.7% | 3.5% |
+| Checks of listings per second | 225 | 53 |
+| Reports of used names per second | 259 | 82 |
+| Dollars a day | 372 | 316 |
+| `stat` p50; p99, ms | 3.9; 12.1 | 3.9; 12.3 |
+
+A rename at a distant gateway still costs its directory one listing.
