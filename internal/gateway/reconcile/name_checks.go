@@ -24,6 +24,8 @@ const (
 	// A full check costs as much as 30 HEADs, so only fullCheckRate names per second get one.
 	fullCheckRate  = 10
 	fullCheckBurst = 60 * fullCheckRate
+	// With more queued names, under 4% would get one, which is not worth its price.
+	maxQuietNameCount = 10_000
 	// rangeConcurrency is the number of key ranges of one large directory that are compared at a time.
 	rangeConcurrency = 32
 	// maxComparedDirectoryCount bounds the check of one listing, since every directory of a tree that
@@ -104,7 +106,7 @@ func (s *Service) checkUsedName(ctx context.Context, name usedName) error {
 		return s.checkListings(ctx, location.Directory)
 	}
 	switch {
-	case s.fullCheckLimiter.Allow():
+	case s.usedNames.countNames() <= maxQuietNameCount && s.fullCheckLimiter.Allow():
 	case name.state == nameWritten:
 		return nil
 	default:

@@ -153,6 +153,12 @@ func (n *usedNames) HasName(location model.Location) bool {
 	return isQueued
 }
 
+func (n *usedNames) countNames() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.queue)
+}
+
 func (n *usedNames) takeDueName() (name usedName, isDue bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
