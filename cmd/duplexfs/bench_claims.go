@@ -48,6 +48,7 @@ func addClaimsBenchmark(
 			}
 			return run(ctx, config)
 		})
+	target.config.Env = append(target.config.Env, "DUPLEXFS_STORE_SHARED_DISK=true")
 	flags := command.Flags()
 	flags.Float64Var(&config.FileLoad, "load", 0.1, "multiple of the peak: 1 is 60,000 file operations/s and 15,000 PUT/s")
 	flags.Float64Var(&config.ObjectLoad, "object-load", 0, "a different multiple for PUTs and GETs (default --load)")

@@ -19,6 +19,7 @@ type Config struct {
 	BaseLayer             simdata.Layer
 	Root                  control.Credentials
 	LostEventLog          control.LostEventLog
+	SharesDisk            bool
 }
 
 // AddFlags binds every field of c except Root, which must stay out of process arguments.
@@ -30,6 +31,8 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 		"faults to inject by default: local (none) or s3 (typical latency and feed)")
 	flags.StringVar((*string)(&c.LostEventLog), "lost-event-log", "",
 		"`file` to which the key of each event that a fault drops is appended")
+	flags.BoolVar(&c.SharesDisk, "shared-disk", false,
+		"keep fewer writes in the disk's queue, because gateways sync their logs on the same disk")
 	flags.IntVar(&c.BaseLayer.Count, "seed-objects", 0,
 		"number of generated objects with which the bucket starts; they need no disk")
 	flags.Uint64Var(&c.BaseLayer.Seed, "seed", 0, "seed of the sizes and bytes of the generated objects")

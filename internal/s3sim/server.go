@@ -66,6 +66,9 @@ func NewServer(node *shard.Node, config Config) (server *Server, err error) {
 		return nil, err
 	}
 	server.chunks.EnableWriteCache(writeCacheBytes)
+	if config.SharesDisk {
+		server.chunks.ShortenDiskQueue()
+	}
 	verifier := sigv4.NewVerifier(config.Region, config.Root.FindSecretKey)
 	injector := fault.NewInjector(server.getFaults, func() int { return node.Router().Topology().CountActiveNodes() })
 	server.s3 = s3api.Handler{

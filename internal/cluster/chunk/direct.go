@@ -20,14 +20,19 @@ const (
 // transferBuffers holds the aligned buffers that no write is using.
 type transferBuffers chan []byte
 
-func newTransferBuffers() transferBuffers {
-	buffers := make(transferBuffers, transferCount)
-	for range transferCount {
-		buffer := make([]byte, transferBytes+directAlignment)
-		buffers <- buffer[-uintptr(unsafe.Pointer(&buffer[0]))%directAlignment:][:transferBytes]
+func newTransferBuffers(bufferCount, bufferBytes int) transferBuffers {
+	buffers := make(transferBuffers, bufferCount)
+	for range bufferCount {
+		buffer := make([]byte, bufferBytes+directAlignment)
+		buffers <- buffer[-uintptr(unsafe.Pointer(&buffer[0]))%directAlignment:][:bufferBytes]
 	}
 	return buffers
 }
+
+// ShortenDiskQueue limits the node's direct writes to a quarter of the usual bytes at a time. That speeds up the syncs
+// of other nodes on the same disk, but lowers the throughput of a disk with a high latency. It must be called before
+// the node runs. See journal/decisions/disk-queue.md.
+func (s *Store) ShortenDiskQueue() { s.files.buffers = newTransferBuffers(1, transferBytes/2) }
 
 // enableDirectIO reports false on a file system without direct I/O.
 func enableDirectIO(file vfs.File) bool {

@@ -28,3 +28,15 @@ func TestChunksAroundTheTransferSizeReadBack(t *testing.T) {
 		}
 	}
 }
+
+func TestChunkWrittenThroughAShortQueueReadsBack(t *testing.T) {
+	files, err := openFileStore(vfs.Default, t.TempDir())
+	require.NoError(t, err)
+	(&Store{files: files}).ShortenDiskQueue()
+	ref, data := chunkref.Ref{Shard: 1, Size: transferBytes - 1}, make([]byte, transferBytes-1)
+	rand.Read(data)
+	require.NoError(t, files.writeChunk(ref, data, true))
+	stored, err := files.readRange(ref, 0, uint64(ref.Size))
+	require.NoError(t, err)
+	require.Equal(t, data, stored)
+}

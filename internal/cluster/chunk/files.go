@@ -43,7 +43,10 @@ type fileStore struct {
 }
 
 func openFileStore(fileSystem vfs.FS, dataDirectory string) (*fileStore, error) {
-	f := &fileStore{fs: fileSystem, root: filepath.Join(dataDirectory, directoryName), buffers: newTransferBuffers()}
+	f := &fileStore{
+		fs: fileSystem, root: filepath.Join(dataDirectory, directoryName),
+		buffers: newTransferBuffers(transferCount, transferBytes),
+	}
 	if err := f.fs.RemoveAll(f.getTemporaryDirectory()); err != nil {
 		return nil, err
 	}

@@ -3,13 +3,15 @@ package state
 import (
 	"bufio"
 	"errors"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // tableBufferBytes replaces the 4 KiB in which Pebble writes. Each write costs a system call and a
-// transaction of the file system.
-const tableBufferBytes = 256 << 10
+// transaction of the file system. It also bounds the file's share of the disk's queue.
+const tableBufferBytes = 128 << 10
 
 // bufferedFile is a table or a blob file. Pebble reads those only after it has closed them.
 type bufferedFile struct {
@@ -17,8 +19,23 @@ type bufferedFile struct {
 	buffer *bufio.Writer
 }
 
-func newBufferedFile(file vfs.File) vfs.File {
-	return bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}
+func newBufferedFile(file *retryingFile) vfs.File {
+	return bufferedFile{file, bufio.NewWriterSize(pacedWriter{file}, tableBufferBytes)}
+}
+
+// pacedWriter passes each write to the disk once the previous one has finished, because each sync of the log waits
+// behind all that is queued there.
+type pacedWriter struct{ file *retryingFile }
+
+func (w pacedWriter) Write(data []byte) (int, error) {
+	count, err := w.file.Write(data)
+	descriptor := w.file.Fd()
+	if err != nil || descriptor == vfs.InvalidFd {
+		return count, err
+	}
+	// It can report a failed write-back, which the final sync would then miss.
+	err = unix.SyncFileRange(int(descriptor), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	return count, w.file.checkError(os.NewSyscallError("sync_file_range", err))
 }
 
 func (f bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }

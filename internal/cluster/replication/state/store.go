@@ -143,7 +143,8 @@ func (s *Store) buildOptions() *pebble.Options {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.TargetFileSizes[0] = 8 << 20
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Uncompressed tables were half of a gateway's writes. See journal/decisions/disk-queue.md.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// Without Pebble's log, only a direct ingestion is durable when it returns.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
