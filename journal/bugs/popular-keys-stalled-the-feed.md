@@ -51,7 +51,8 @@ One run each, both at the same time on 8 shared cores, with 3 gateways and the `
 | Failed operations | 5,210 | 0 |
 | Slowest action, s | 96 | 5.9 |
 
-On separate machines the same command as above then had a lag of 2 to 6 s at each sample of its first 5 minutes, which included a gateway's power loss. That run had new store nodes and the spread connections too.
+On separate machines the first command then held 59,969 file operations/s for 600 s, through a gateway's power loss and a partition, with no violation. The worst sampled import lag was 14 s, and 689 edits
+did not start in time. That is one run, at `972ee6a1`, which also had an empty store. No store node stalled during its first 5 minutes.
 
 ## The lock holder waited for the bucket
 
@@ -69,6 +70,9 @@ downloaded the document under its lock. No test had a full cache. An eighth of t
 | 4 MiB, with the change | 19.5 | 0 |
 
 The rest is the commit. Two of the ten gateways lost 23 and 32% of their CPU to the hypervisor and led no shard. On the others a save took 24 to 54 ms on average.
+
+Those two also explain the peaks of `stat` p99, of 3 to 6 s, without a fault. Such a gateway answers in time while it leads nothing, so it gets its shards back, and is slow again 4 to 29 s later. Each peak
+began within seconds of one of those recoveries or relapses. The delay before the next attempt grows fourfold, so they became rarer. Giving it one shard first was not tried.
 
 ## Wrong guesses
 

@@ -79,3 +79,9 @@ extended attributes, hard links, conflict copies, FIFOs and sockets, saves withi
 - A model test compares scans, writes and interrupted deliveries with a plain store.
 - `verify` with a limit of 1 KiB, sweeps of 15 ms and a page cache of 20 KB, before the write barrier: 5 runs, 58,997 operations, no violation.
 - With the barrier, one `verify --upgrade-binary` run under that limit: 19,865 operations, no violation.
+
+## Lost events
+
+The scan omits an evicted directory, so a lost event there heals 40 s after a host has listed it (`TestListingOfAnEvictedDirectoryHealsALostEventBelowARenamedOne`). `verify` counts its 60 s from the end of the load, but
+first lists the tree once its probes are exported. `verify --seed 4101 --gateways 3 --idle-time 0s --duration 45s` once failed P3 for such a key. An unknown outcome probably delayed that listing by 15 s or more;
+the history does not have its time. The checker is unchanged.

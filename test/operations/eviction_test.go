@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
@@ -229,4 +230,23 @@ func TestRecoveryRebuildsTheStateWithoutItsPages(t *testing.T) {
 	f.WaitForTree(files)
 	const readAttribute = `python3 -c 'import os; print(os.getxattr("claims/c2/d2", "user.case").decode())'`
 	require.Equal(t, "open", f.Hosts[0].RunScript(readAttribute))
+}
+
+// The scan omits an evicted directory, so only the check of its listing finds the key.
+func TestListingOfAnEvictedDirectoryHealsALostEventBelowARenamedOne(t *testing.T) {
+	f := startEvictingCluster(t, 1)
+	createClaims(f)
+	f.Hosts[0].RunScript("for n in first second third; do mkdir -p claims/$n/nested; mv claims/$n claims/$n.new; done")
+	gateway := f.Cluster.Gateways[0]
+	gateway.Args = append(gateway.Args, "--scan-rate=1") // A listing can make the directory resident for a scan.
+	evictState(f)
+	f.WaitForMeasuredFeed()
+	// The checks and the first scan that follow the restart can find two keys.
+	for _, name := range []string{"first", "second", "third"} {
+		key := fmt.Sprintf("claims/%s/nested/%s.pdf", name, name)
+		f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+		f.PutObject(key, "body")
+		f.SetStoreFaults(control.Faults{})
+		f.WaitForOutput(f.Hosts[0], "find claims -name "+name+".pdf", key)
+	}
 }
