@@ -204,3 +204,28 @@ func TestListingRecoversAShadowedVersionWithoutTheScan(t *testing.T) {
 		return failure
 	})
 }
+
+func TestNewClusterCopiesAShadowedUploadOnlyIfTheFormerOneHasNot(t *testing.T) {
+	f := e2e.StartSmallCluster(t)
+	saveFile := func(name string) {
+		f.Hosts[0].MustWriteFile(name, "file")
+		f.WaitForObject(name, "file")
+	}
+	_, err := f.Bucket.PutMultipart(t.Context(), "resolved", []byte("object"), func() { saveFile("resolved") })
+	require.NoError(t, err)
+	f.WaitForTree(e2e.Tree{"resolved": "file", "resolved.conflict": "object"})
+	f.Hosts[0].RunScript("rm resolved.conflict-*")
+	_, err = f.Bucket.PutMultipart(t.Context(), "missed", []byte("object"), func() {
+		saveFile("missed")
+		f.RunTool("drain")
+		f.Cluster.Gateways[0].Kill()
+	})
+	require.NoError(t, err)
+	f.Cluster = f.StartSuccessorCluster()
+	f.Hosts[0].RunScript("echo -n more | tee -a resolved >> missed")
+	for range 2 { // The first exports the files, whose keys the second then audits.
+		f.RunTool("sync", f.Directory)
+	}
+	require.NoError(t,
+		f.CompareMounts(e2e.Tree{"resolved": "filemore", "missed": "filemore", "missed.conflict": "object"}))
+}

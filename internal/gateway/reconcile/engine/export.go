@@ -339,9 +339,10 @@ func NewUpload(key string, source *namespace.ExportSource, nonce uint64, replace
 		KeepAttributes: source.NeedsMetadata,
 		Fallbacks:      source.Sync.Fallbacks, EncryptionSources: source.EncryptionSources,
 		UserMetadata: map[string]string{
-			ExportMetadataName:   formatExportID(key, nonce) + ":" + string(replaced),
-			authorMetadataName:   formatAuthor(&source.Sync),
-			boundaryMetadataName: formatBoundary(key, source, replaced),
+			ExportMetadataName:     formatExportID(key, nonce) + ":" + string(replaced),
+			authorMetadataName:     formatAuthor(&source.Sync),
+			boundaryMetadataName:   formatBoundary(key, source, replaced),
+			copyOriginMetadataName: formatCopyOrigin(key, source),
 		},
 	}
 }

@@ -276,6 +276,12 @@ func (e *Engine) recoverVersion(
 	if late, err := e.identifyLateWrite(ctx, state, object); err != nil || late != nil {
 		return err
 	}
+	if mode == keytable.ImportShadowed {
+		hasCopy, err := e.hasFormerCopy(ctx, object)
+		if err != nil || hasCopy {
+			return err
+		}
+	}
 	return e.deliverVersion(ctx, state, object, &keytable.Import{Mode: mode})
 }
 

@@ -39,7 +39,7 @@ func (b *HistoryBoundary) AddVersion(object *bucket.Object) (isBeyond bool) {
 	if item := object.Metadata.User[boundaryMetadataName]; item != "" {
 		b.items = append(b.items, item)
 	}
-	return slices.Contains(b.items, formatKeyHash(object.Key)+string(object.Version))
+	return slices.Contains(b.items, formatVersionItem(&object.ObjectRef))
 }
 
 // addKeptPermissions makes upload state the permissions that source has only in the older versions of its object.
