@@ -87,7 +87,7 @@ func TestLockOutlastsALateTakeoverUnlessAnotherHostRequestsIt(t *testing.T) {
 	f := newClusterFixture(t,
 		devcluster.Config{NFSExport: devcluster.LoopbackExport, GatewayArgs: []string{"--lease=5s"}})
 	holders := map[string]*host{}
-	for name, gatewayIndex := range map[string]int{"kept": 0, "requested": 0, "tested": 0, "later": 1} {
+	addHolder := func(name string, gatewayIndex int) {
 		f.writeFile(name, "old")
 		holders[name] = f.mountHost(gatewayIndex)
 		holders[name].runSource(fmt.Sprintf(`
@@ -97,13 +97,17 @@ func TestLockOutlastsALateTakeoverUnlessAnotherHostRequestsIt(t *testing.T) {
 			os.fsync(file)`, name))
 	}
 	for _, name := range []string{"kept", "requested", "tested"} {
-		holders[name].SetTarget("")
+		addHolder(name, 0)
+	}
+	for _, holder := range holders {
+		holder.SetTarget("")
 	}
 	f.cluster.Gateways[0].Kill()
 	require.NoError(t, f.cluster.Gateways[0].Restart(t.Context()))
 	f.waitForHealthyNodes()
 
-	// The end of a later lock shows that the others have had their time.
+	// The end of a lock that is granted after their last renewal shows that the others have had their time.
+	addHolder("later", 1)
 	holders["later"].SetTarget("")
 	f.cluster.Gateways[1].Kill()
 	require.NoError(t, unix.Flock(int(f.openFile("later").Fd()), unix.LOCK_EX))
