@@ -44,3 +44,7 @@ version, two at a time on 4 overloaded cores. None had a stale read.
 | 62000 to 62011 | All | 309,036 | Seed 62011: a PUT below a renamed directory's old prefix, whose event was lost, was missing on a mount 60 s after the faults. The load average was 170; the cause is not proven |
 
 Reading the code found [one stale answer of that length](../bugs/pruned-directory-cached.md), about a directory.
+
+With the fixes, at `c262ca90`, the first 12 seeds had 289,338 operations and no violation. In seed 61006 one file
+operation and one request to the store failed, and the run's logs were not kept. Seed 62011 converged in 44 s, the last
+difference again being such a PUT, which the check of its directory finds 40 s after a listing.
