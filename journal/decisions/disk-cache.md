@@ -37,7 +37,7 @@ no writes. A hit is a document that needs no GET. The scan reads 1 million other
 At 1,500 reads/s the write limit decides: 64 GiB take 68 minutes to fill, and that replay covers 17.
 
 The following are runs of `bench claims --sparse --hosts 12 --gateways 1 --stores 1 --seed 1` on a shared machine with a load average near 60.
-They start cold and include overwrites. `cache_hit_rate` counts each GET of a large document as a miss, so it can be negative.
+They start cold and include overwrites. `cache_hit_rate` then counted each GET of a large document as a miss, so it could be negative.
 
 | Run | `cache_hit_rate` without, with | Gateway µs per file operation without, with |
 |---|---|---|

@@ -68,8 +68,8 @@ A script without duplexfs shows the same. Three threads append 360 MiB/s in sync
     0 0 0 0 0 52 108 86 116 0 0 0 0 0 96 130 129 62
 
 Rewriting the same 384 MiB held 1.2 to 2.4 GiB/s for 36 s. The guest writes dirty pages back only after 600 s, so this is probably the writeback of the VM's host.
-At 0.45x the store writes 275 MiB/s, which is three copies of each body at the largest permitted divisor, and the gateways 50 to 150 MiB/s. The store cannot avoid its bytes. Whether a store on
-blocks that were written before escapes the stalls was not tried.
+At 0.45x the store writes 275 MiB/s, which is three copies of each body at the largest permitted divisor, and the gateways 50 to 150 MiB/s. The store cannot avoid its bytes. [disk-queue.md](disk-queue.md)
+has the later measurements and the remedy.
 **On this machine's one virtual disk, the limit on saves was missed in 7 of 9 standard runs at 0.35x and 0.4x, each time in bursts of seconds.** Those runs
 had no instrumentation, so the disk as their cause is inferred from the pattern. Separate disks would show it.
 

@@ -76,6 +76,29 @@ So the protocol allows 500 cycles a second, and the wait for processors and the 
 Batches of 0.5 s instead of 0.4 s save 74 imports a second at 1x, or $35 a day, and an import that replaces the check of its name $12. That leaves about $3,050, so **$3,000 is missed**.
 All three figures are computed. An export delay of 0.45 s would save $48 more, but takes 0.2 s of the 0.4 s that remain below the limit of the lag.
 
+That computation had omitted some requests. A build that counted each by its caller found these:
+
+| Request | Rate | Change |
+|---|---|---|
+| A listing for each temporary name in a directory whose listing was queued. Its rename did not replace the state "absent" | 40/s at 0.12x | One HEAD |
+| A listing when a writer's HEAD found an export whose outcome was not recorded yet | 11/s at 0.12x | None, if the export's reply has arrived |
+| A listing for each directory that a distant host used | 225/s at 0.06x | [A page of one name](path-resolution.md): 53/s |
+| Full checks of names on a busy gateway | 49/s for 3 gateways | None above 10,000 queued names |
+
+Seconds 40 to 160 of one run at 1x, with hosts that bypass FUSE, one store node on tmpfs and all but the last change, cost **$3,025 a day**. That run was overloaded,
+609,000 of its actions failed and the queue fell behind, so the real figure is higher: an estimated $3,100. **$3,000 is still missed.**
+
+| Requests | Per second | Dollars a day |
+|---|---|---|
+| PUT and COPY | 3,160 | 1,365 |
+| Listings for the versions that an import has skipped | 2,006 | 867 |
+| Other listings: listed directories 212, the scan 112, others 69 | 393 | 170 |
+| HEAD | 13,130 | 454 |
+| GET | 2,089 | 72 |
+| SQS | 2,675 | 92 |
+
+What remains would use up the margins of both lags: an export delay of 0.4 s, batches of 0.7 s and checks after 50 s would together save an estimated $110.
+
 ## Faults
 
 `bench failover --hosts 24` kills a gateway. No file or object operation failed in any run. The slowest may take 1.5 s.

@@ -15,7 +15,7 @@ Up to 1,024 checks started together, and with 40,000 queued the lookup itself wa
 | Its key was exported since its last use | None. The condition of that write is the check |
 | A listed directory | As before |
 
-Ten names per second and gateway still get the former check, so a quiet cluster heals all it did. On a busy one, a lost prefix beside a file and a version below an export
+Ten names per second still get the former check on a gateway with up to 10,000 queued names, so a quiet cluster heals all it did. On a busy one, a lost prefix beside a file and a version below an export
 wait for a listing of the directory or for the scan. To audit each exported key would cost about $900 a day at 1x.
 
 Checks start every 20 ms within `--check-rate`. A full queue drops the name instead of delaying the call, and `status` reports a delay above 15 s.

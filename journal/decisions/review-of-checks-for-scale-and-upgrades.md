@@ -93,7 +93,7 @@ and closes. The model expects no error from that close, and the mount returns `E
 - **Placement.** Pinning and isolation are now defaults with over 2 mounts per core, and the report states both. The benchmark's rules permit pinning if the old version gets the same,
   which `--product-binary` does. They do not mention isolation. Neither is a gain of the product.
 - **Not new:** `save` is the start delay, the write and the `fsync`. It omits the open, create or lock before them, which only `actions` shows.
-- **Wrong figures, not repaired:** `cache_hit_rate` counts each GET of a gateway as a miss, and was -0.117 in the run below. `bench overload --gateway-cores` overwrites the pins, but still reports them.
+- **Wrong figures:** `cache_hit_rate` counted each GET of a gateway as a miss, and was -0.117 in the run below. It now counts the reads that waited. `bench overload --gateway-cores` overwrites the pins, but still reports them.
 
 ## A proposal: classify a cached read at its start
 
