@@ -112,7 +112,9 @@ A mount that can read its caller's path now asks for what the call needs:
 | Renames, ends at the directory, or is unknown | The first 128 entries |
 
 `git status` looks up many names of each directory without a listing, and would pay a round trip for each. So a second name
-within the lease of one, or a third within that of a whole page, selects whole pages for 0.5 s. That case was not timed.
+within the lease of one, or a third within that of a whole page, selects whole pages for 0.5 s.
+With 40 directories of 20 files at 2 ms, such a loop took 0.25 to 0.63 s against 0.15 to 0.41 s before. Since the second name also fetches the
+page of its own directory, it takes 0.21 to 0.62 s against 0.39 to 0.97 s in a noisier series (six alternating runs each).
 The request is an ordinary one with a limit of 1, which an older gateway answers with a range.
 
 `bench claims --hosts 100 --stores 1 --round-trip 2ms --load 0.06 --duration 64s --sparse`, one pair on a busy machine:

@@ -75,17 +75,20 @@ func (t *pageTable) recordKind(parent model.InodeID, kind model.Kind) {
 // within one lease.
 func (t *pageTable) expectsNeighbors() bool { return int64(clock.Now()) < t.neighborsExpiry.Load() }
 
-// recordLookup precedes a lookup in state, of a name in the range of page unless that is nil. It requires t.mutex.
-func (t *pageTable) recordLookup(state *pagedDirectory, page *leasedPage) {
+// recordLookup precedes a lookup in state, of a name in the range of page unless that is nil. It reports whether
+// state has a page of another name only. It requires t.mutex.
+func (t *pageTable) recordLookup(state *pagedDirectory, page *leasedPage) (needsWholePage bool) {
 	const renameLookupCount = 2
 	now := clock.Now()
 	if len(state.pages) == 0 || now >= state.expiry {
-		return
+		return false
 	}
 	isForOneName := state.pages[0].request.IsForOneName()
-	if isForOneName && page == nil || !isForOneName && state.hitCount >= renameLookupCount {
+	needsWholePage = isForOneName && page == nil
+	if needsWholePage || !isForOneName && state.hitCount >= renameLookupCount {
 		t.neighborsExpiry.Store(int64(now + scanTimeout))
 	}
+	return needsWholePage
 }
 
 // setPage makes page the pending call of directory. It reports false if that has one, or a valid lease: a change by

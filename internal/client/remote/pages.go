@@ -135,13 +135,18 @@ func (c *Client) predictHome(location model.Location) (_ statemachine.ShardID, i
 
 // fetchFirstPage starts the call for the first entries of directory, unless another is running.
 func (c *Client) fetchFirstPage(directory model.InodeID) {
-	request := makePageRequest(model.Location{Directory: directory}, firstPageLength)
 	c.pages.mutex.Lock()
 	defer c.pages.mutex.Unlock()
 	if state := c.pages.useDirectory(directory); state.pending == nil {
-		request.LeaseID = state.getLeaseID()
-		state.pending = c.requestPage(request, prefetchUseTime)
+		c.requestFirstPage(state)
 	}
+}
+
+// requestFirstPage requires c.pages.mutex.
+func (c *Client) requestFirstPage(state *pagedDirectory) {
+	request := makePageRequest(model.Location{Directory: state.id}, firstPageLength)
+	request.LeaseID = state.getLeaseID()
+	state.pending = c.requestPage(request, prefetchUseTime)
 }
 
 // keepPage takes over page, which is probably of directory.

@@ -14,7 +14,7 @@ import (
 // newLoadedPage returns the last page of the root directory, with a lease that outlasts the test.
 func newLoadedPage(start string, version uint64, names ...string) *leasedPage {
 	page := &leasedPage{
-		request:  protocol.PageRequest{Start: start, Limit: uint32(len(names)), Duration: time.Hour},
+		request:  protocol.PageRequest{Start: start, Limit: 2 * uint32(len(names)), Duration: time.Hour},
 		sendTime: clock.Now(), loaded: make(chan struct{}),
 	}
 	reply := &protocol.Page{
@@ -92,7 +92,7 @@ func TestLeaseCoversEarlierPagesOnlyOfTheSameVersion(t *testing.T) {
 
 func TestOnlyFurtherNamesWithinALeasePredictNeighbors(t *testing.T) {
 	oneName := newLoadedPage("b", 1, "b")
-	oneName.reply.More, oneName.reply.Next = true, "b\x00"
+	oneName.request.Limit, oneName.reply.More, oneName.reply.Next = 1, true, "b\x00"
 	for _, test := range []struct {
 		page             *leasedPage
 		names            string
@@ -103,7 +103,7 @@ func TestOnlyFurtherNamesWithinALeasePredictNeighbors(t *testing.T) {
 		{newLoadedPage("", 1, "a", "b", "c"), "ab", false},
 		{newLoadedPage("", 1, "a", "b", "c"), "abc", true},
 	} {
-		client := &Client{}
+		client := &Client{config: Config{Strict: true}} // So it sends no request.
 		client.pages.setPage(model.RootDirectory, test.page)
 		for _, letter := range test.names {
 			client.findInPages(model.Location{Directory: model.RootDirectory, Name: string(letter)}, false)

@@ -96,7 +96,9 @@ func (c *Client) findInPages(location model.Location, isRead bool) pageAnswer {
 		}
 		page := state.findPage(location.Name)
 		answer, index := page.findEntry(location.Name)
-		t.recordLookup(state, page)
+		if t.recordLookup(state, page) && state.pending == nil {
+			c.requestFirstPage(state)
+		}
 		if answer.page != nil && clock.Now() < state.expiry {
 			state.hitCount, answer.isScanned = state.hitCount+1, state.isScanned
 			c.readNextPageAhead(state, page, index)
