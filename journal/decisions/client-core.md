@@ -124,6 +124,10 @@ CI runs seeds 0 to 299. Each row is one run of new seeds on the model of its tim
 No run of new seeds was free of failures. In 8614, `fsync` returns `EIO` for another handle's edit that preceded a lock. In the other two a read has the local file system's result,
 and the model expects the older revision. None of the three loses a write.
 
+Seed 2919 of a later model was a gap in the model. A lock holder's save had undone another handle's extension, and the model let a third handle merge with
+it, as if it had only written its own bytes. The gateway takes such a save for a replacement, so the third edit lost, with `EIO` and a copy. The model already left
+that case open after a truncation, and now does after an extension.
+
 Seeds 77 and 379 were rules of the old mount in the model, which now predicts the contract's: a truncation that loses fails, and a dirty handle advances only across saves that would merge.
 
 `TestSaveAfterMoveToDirectoryThatVanishedBecomesConflictCopy` had failed once, and lost no save. If the host learned of the move before the save, the copy went to the mount's root,

@@ -40,7 +40,7 @@ type revision struct {
 	isMapped bool
 	// mayBeLocked and mayBeUnlocked are both true if the rules do not say whether a lock holder wrote.
 	mayBeLocked, mayBeUnlocked bool
-	// isRestoring means that the save has undone a truncation.
+	// isRestoring means that the save has undone a truncation or an extension.
 	isRestoring bool
 	// isRewrite means that this is the first save after an open with O_TRUNC.
 	isRewrite bool
@@ -233,7 +233,7 @@ func (m *model) advanceHandle(h *handle) {
 	for _, newer := range h.file.revisions[h.base+1:] {
 		// The handle must advance, but it must not drop a change that raced with its own.
 		m.rejectIf(h.isResized || newer.isResized || newer.written&h.written != 0)
-		m.rejectIf(newer.isRestoring) // It has also changed the bytes that it restores.
+		m.rejectIf(newer.isRestoring) // It has also changed the bytes that it restores or removes.
 		h.content, h.retainedSize = h.applyWrites(newer.content), len(newer.content)
 		// The writes are repeated in the order of their offsets.
 		h.isUnordered = h.written != makeCells(h.retainedSize, len(h.content)-h.retainedSize)
@@ -462,7 +462,8 @@ func (m *model) saveHandle(h *handle) {
 		// Does a lock holder's extension merge, like an append?
 		m.rejectIf(h.mayBeLocked && len(f.getNewestContent()) > len(h.getBaseContent()) &&
 			!slices.ContainsFunc(f.revisions[h.base+1:], func(newer revision) bool { return !newer.mayBeLocked }))
-		saved.isRestoring = h.base < len(f.revisions)-1 && len(f.getNewestContent()) < h.retainedSize
+		newestSize := len(f.getNewestContent())
+		saved.isRestoring = h.base < len(f.revisions)-1 && (newestSize < h.retainedSize || newestSize > len(h.content))
 		saved.replacesTruncation = h.base < len(f.revisions)-1 && f.getNewestContent() != ""
 		m.publishRevision(h, saved)
 	case h.written&intervening.written == 0 && h.mayBeLocked && intervening.mayBeLocked:
