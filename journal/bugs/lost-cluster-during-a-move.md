@@ -54,6 +54,18 @@ parent. The delete of a marker costs a HEAD of it and of its ancestors up to the
 more private than that one also lists its prefix and asks each shard for its marks. In a bucket that has any permission
 record, the first read of a directory costs one more HEAD.
 
+631 directories with 600 files, until `drain` returns, of which 10 s are its own wait. Two alternating runs of the first
+rule and of this one, on 4 cores of a loaded machine:
+
+| | Seconds before | After | HEADs before | After | Listings before | After |
+|---|---|---|---|---|---|---|
+| `mv`, mode `0700` | 18.8, 19.6 | 17.4, 17.5 | 3,162, 3,142 | 3,681, 3,662 | 1,318, 1,298 | 3, 3 |
+| `rm -r`, mode `0700` | 14.0, 14.0 | 11.9, 11.9 | 1,732, 1,528 | 1,880, 1,886 | 1,163, 941 | 19, 41 |
+| `mv`, mode `0755` | 18.1, 17.9 | 18.1, 18.2 | 2,496, 2,477 | 4,227, 4,276 | 28, 22 | 26, 26 |
+| `rm -r`, mode `0755` | 14.0, 12.0 | 15.9, 14.0 | 1,242, 1,241 | 1,887, 1,880 | 38, 11 | 28, 41 |
+
+So a private tree loses nearly all its listings, and a public one pays up to three more HEADs for each directory.
+
 ## Limits
 
 - A `chmod` that opens a directory whose subtree is not imported looks for leaving keys among its first 1,000. That of

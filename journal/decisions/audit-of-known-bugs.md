@@ -63,4 +63,13 @@ fix without a test, the rollback of a failed mutation. That now has one, which f
 | A read waits for two timeouts | Fixed | `TestReadFailsAfterOneTimeout` |
 | overlayfs and `lsattr` fail with `ESTALE` | Fixed, overlayfs with `--shared-opens` | `TestSharedOpens`, `TestAttributeIoctlsFailWithENOTTY` |
 | 32-bit programs get `EOVERFLOW` | Fixed with `--inode32` | `TestInode32FitsNumbersAndCapacityInto32Bits` |
+| A rename's cost grows with the open files | Fixed | [The client core](client-core.md) |
+| A refused save stops the append timer; the table of reads has no bound; the restore of a directory recurses without a limit | Fixed, by reading the code | [The client core](client-core.md) |
+| A name forgets an unlinked PUT after 5 s of the wall clock | Open | A clock that jumps forward just then spares a stale writer one conflict copy. The PUT stays in the history |
 | Costs grow with the caller's mappings; its rlimit changes | Fixed | `TestOpensAndSavesDoNotReadTheMappingsOfTheCaller`, `TestLocksAndExclusiveCreatesChangeNoLimitOfTheCaller` |
+
+## The independent scripts
+
+One run of the 14 scripts of `usage` and `stress` on 6df04447, on 4 cores of a loaded machine: 13 held. The one about the
+local mount point runs the `umount` of the former systemd unit, and lost 20 of 79 saves. With the steps of today's unit
+it lost 0 of 59. The popular file had 276 opens a second, and the slowest took 4.4 s.
