@@ -66,6 +66,9 @@ type StoredView struct {
 	Snapshot model.Snapshot
 	// IsPublication means that Snapshot has no extents, and names a revision that the writers of Handle have published.
 	IsPublication bool
+	// IsGrant goes with IsPublication, and means that a lock has advanced Handle to that revision instead. The host has
+	// had the reply if it reclaims a lock.
+	IsGrant bool
 }
 
 // StoreViewsRequest changes the stored views of Epoch, unless a request with a greater Sequence has.

@@ -912,8 +912,8 @@ func (z *StoreViewsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoredView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBytes(o, z.Handle)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
@@ -926,6 +926,7 @@ func (z *StoredView) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsPublication)
+	o = msgp.AppendBool(o, z.IsGrant)
 	return
 }
 
@@ -970,6 +971,14 @@ func (z *StoredView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsGrant, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsGrant")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -984,6 +993,6 @@ func (z *StoredView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoredView) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Handle) + z.File.Msgsize() + z.Snapshot.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.BytesPrefixSize + len(z.Handle) + z.File.Msgsize() + z.Snapshot.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -291,6 +291,8 @@ func (h *openHandle) newSaveRequest(options *saveOptions, needsBase bool) *proto
 	var guardFiles []model.InodeID
 	if options.mode == publishMode {
 		lastRead, guardFiles = h.getLastRead(), s.listGuardFiles(h)
+	} else if h.draftID != 0 { // A later Session finishes an interrupted unlock by them.
+		guardFiles = s.listGuardFiles(h)
 	}
 	request := h.NewSaveRequest(file.Ref, h.isUnderLock(), needsBase)
 	request.User, request.ClearsPrivileges = h.user, h.writing.unprivilegedWriter != 0

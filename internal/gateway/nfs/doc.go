@@ -12,7 +12,7 @@
 // Linux sends CLOSE only when a user has closed all its writable descriptors of a file, and close can return just
 // before that. So after a COMMIT, other opens of an unlocked file wait for its publication, or until the host answers a
 // later callback, for at most one lease. The unlock of another file publishes the edits in place that the same user has
-// begun under that lock and made durable.
+// begun under that lock and made durable, unless their file has an exclusive lock of its own.
 //
 // The server cannot see O_APPEND. A write-only open without O_CREAT and O_TRUNC therefore joins the host's other
 // writers, until one has flushed something other than an append.
@@ -20,15 +20,16 @@
 // # Takeover
 //
 // Another gateway adopts the lease of a client, after which the earlier one can neither use that lease nor get another.
-// The adoption needs every shard. A client with a lock, a share reservation or an unclosed exclusive create must be
-// adopted within three times --lease, and at least 15 s, after its last renewal. Any other has an hour.
+// The adoption needs every shard. A client with a share reservation, an unclosed exclusive create, or a lock that
+// another host requests must be adopted within three times --lease, and at least 15 s, after its last renewal. Any
+// other has an hour.
 //
 //   - Locks and share reservations were never free. A blocked request leaves the queue, and Linux repeats it within
 //     30 s.
 //   - Unpublished writes continue, and an interrupted close or unlock is finished.
 //   - An interrupted change of names happens once and reports that result. After a late takeover it can happen twice,
 //     or report EEXIST or ENOENT.
-//   - An unlocked file that was open for reading for 4 s keeps its snapshot, even if it was replaced or removed. A
+//   - A view whose content has not changed for 4 s keeps its snapshot, even if it was replaced or removed. A
 //     client has up to 4,096 such snapshots, with 8 MiB of metadata.
 //   - Another open file works if it has since only grown or has only its own published edits. Otherwise it fails with
 //     EIO, and a read-write descriptor works again from its next lock.

@@ -29,6 +29,15 @@ type lockState struct {
 	waiter *lockWaiter
 }
 
+func isExclusive(held model.Range[model.LockMode]) bool { return held.Value == model.LockExclusive }
+
+// hasExclusiveLock requires the mutex of the openFile.
+func (v *view) hasExclusiveLock() bool {
+	return slices.ContainsFunc(v.opens, func(open *openState) bool {
+		return slices.ContainsFunc(open.locks, func(l *lockState) bool { return slices.ContainsFunc(l.ranges, isExclusive) })
+	})
+}
+
 // parseLock returns the lock that a request names, without an owner.
 func parseLock(lockType nfsv4.NfsLockType4, offset, length uint64) (model.Lock, error) {
 	lock := model.Lock{Mode: model.LockExclusive, Start: offset, End: offset + length}
@@ -228,6 +237,7 @@ func (c *compound) acquireLock(l *lockState, lock model.Lock, isBlocking bool) e
 	if err == nil {
 		c.client.recordLock(l, lock)
 		l.open.view.isUnverified.Store(false)
+		_ = c.client.storeGrant(l.open.view) // Without a record a takeover is still safe.
 	} else if status.Is(err, status.WouldBlock) && isBlocking && l.waiter == nil {
 		c.client.startWaiter(l, caller, lock, isNew)
 	}
@@ -258,7 +268,6 @@ func (c *compound) unlockRange(arguments *nfsv4.Locku4args) error {
 	lock.Mode, c.current.stat = model.LockNone, nil
 	file := c.client.lockFile(c.current.handle.inode)
 	l, err := c.findLockState(arguments.LockStateid)
-	isExclusive := func(held model.Range[model.LockMode]) bool { return held.Value == model.LockExclusive }
 	if err == nil && slices.ContainsFunc(l.ranges.ListOverlaps(lock.Start, lock.End), isExclusive) {
 		grantSequence := l.grantSequence
 		c.client.unlockFile(file)

@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"errors"
 	"math"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -24,7 +25,11 @@ import (
 // restoredSequence is the draft.sequence of a restored draft, which can follow any lock.
 const restoredSequence = math.MaxUint64
 
-const errNoGrace = statusError(nfsv4.NFS4ERR_NO_GRACE)
+const (
+	// errNoGrace makes Linux give up all its remaining reclaims, so it only follows RECLAIM_COMPLETE.
+	errNoGrace    = statusError(nfsv4.NFS4ERR_NO_GRACE)
+	errReclaimBad = statusError(nfsv4.NFS4ERR_RECLAIM_BAD)
+)
 
 func (c *compound) completeReclaim(isForOneFileSystem bool) error {
 	if isForOneFileSystem {
@@ -45,7 +50,7 @@ func (c *compound) completeReclaim(isForOneFileSystem bool) error {
 	return nil
 }
 
-func (c *openCall) reclaimOpen() error {
+func (c *openCall) reclaimOpen() (err error) {
 	handle, t := c.current.handle, c.client.takeover.Load()
 	if handle.kind != model.KindFile {
 		return checkRegularKind(handle.kind)
@@ -55,7 +60,12 @@ func (c *openCall) reclaimOpen() error {
 	}
 	c.creation, c.isReclaim = nil, true
 	t.hasContinued.Store(true)
-	err := c.reclaimReservation(t, handle.inode)
+	defer func() {
+		if err != nil && !errors.Is(err, errDelay) {
+			t.recordRefusal(handle.inode)
+		}
+	}()
+	err = c.reclaimReservation(t, handle.inode)
 	if err != nil {
 		return err
 	}
@@ -98,10 +108,10 @@ func (c *openCall) continueView(t *takeover, v *view) error {
 	if err != nil {
 		return err
 	}
-	stat, reached := opened.GetStat(), t.addPublication(v.handle)
-	v.hasOnlyLockedEdits = min(stat.UnmergeableRevision, stat.AppendBase) <= reached.revision &&
-		!stat.HasImportedBytesAfter(reached.revision)
-	v.isUnverified.Store(!reached.isExtendedBy(&stat))
+	stat := opened.GetStat()
+	reached, isCertain := t.addPublication(v.handle)
+	v.hasOnlyLockedEdits = hasOnlyLockedEdits(&stat, reached.revision)
+	v.isUnverified.Store(!isCertain || !reached.isExtendedBy(&stat))
 	if v.isUnverified.Load() && !v.hasOnlyLockedEdits && c.mode != readWriteMode { // No lock is likely to follow.
 		opened.Close()
 		return errStale
@@ -111,6 +121,11 @@ func (c *openCall) continueView(t *takeover, v *view) error {
 		_ = c.client.storePublication(v) // Without a record a takeover is still safe.
 	}
 	return nil
+}
+
+// hasOnlyLockedEdits describes the revisions of stat after revision. Appends count as such edits.
+func hasOnlyLockedEdits(stat *model.Stat, revision model.Revision) bool {
+	return min(stat.UnmergeableRevision, stat.AppendBase) <= revision && !stat.HasImportedBytesAfter(revision)
 }
 
 // locateReclaimedFile prefers the location that the locks of the file have, which follows every rename.
@@ -134,7 +149,8 @@ func (c *openCall) restoreView(t *takeover, v *view, remains *session.Remains) e
 	v.file, v.draft = restored, draft{isEdit: true, isRewrite: true, sequence: restoredSequence}
 	if remains.Draft != nil {
 		request := &remains.Draft.Request
-		v.draft.isRewrite, v.draft.author = request.IsRewrite, request.User
+		v.draft.isRewrite, v.draft.author, v.draft.guardFiles = request.IsRewrite, request.User, request.GuardFiles
+		v.draft.wasLocked = request.Locked
 		c.client.setCommitted(v, !request.IsRewrite && len(request.Writes) > 0)
 	}
 	return nil
@@ -147,14 +163,15 @@ func (c *compound) reclaimLock(l *lockState, lock model.Lock) error {
 		return errNoGrace
 	}
 	parts := selectHeldParts(t.locks[v.handle.inode], makeOwnerID(l.owner), lock)
-	var err error = errNoGrace
+	var err error = errReclaimBad
 	if parts != nil && v.file != nil {
 		err = c.restoreLocks(l, parts)
 	}
 	// Under a later lease the core would have granted a lock that another host can have had meanwhile.
 	if err != nil || t.lease.IsFenced() {
 		c.client.setLostLock(l.open, true)
-		return errNoGrace
+		t.recordRefusal(v.handle.inode)
+		return errReclaimBad
 	}
 	if v.hasOnlyLockedEdits { // Nobody else has changed the bytes that the lock covers.
 		v.isUnverified.Store(false)

@@ -307,7 +307,7 @@ func (c *openCall) reclaimReservation(t *takeover, inode model.InodeID) error {
 		}
 	}
 	if missing != 0 || t.lease.IsFenced() {
-		return errNoGrace
+		return errReclaimBad
 	}
 	c.reservations = []*namespace.Reservation{added}
 	return c.client.replaceReservations(nil, added)

@@ -20,9 +20,21 @@ func (c *compound) publishOpenView(v *view) error {
 	return err
 }
 
+// storeGrant follows the grant of a lock on v. A takeover needs no record to continue it across other holders' edits.
+// It requires the mutex of the openFile.
+func (c *client) storeGrant(v *view) error {
+	stat, known := v.file.GetSavedSnapshot().Stat, c.viewStore.getRecords()[v.handle]
+	if hasOnlyLockedEdits(&stat, max(v.handle.revision, known.revision)) {
+		return nil
+	}
+	return c.storeRevision(v, true)
+}
+
 // storePublication requires the mutex of the openFile.
-func (c *client) storePublication(v *view) error {
-	stored := protocol.StoredView{Handle: v.handle.appendFields(nil), IsPublication: true}
+func (c *client) storePublication(v *view) error { return c.storeRevision(v, false) }
+
+func (c *client) storeRevision(v *view, isGrant bool) error {
+	stored := protocol.StoredView{Handle: v.handle.appendFields(nil), IsPublication: true, IsGrant: isGrant}
 	stat := &stored.Snapshot.Stat
 	*stat = v.file.GetSavedSnapshot().Stat
 	if stat.Inode != v.handle.inode || v.handle.isExtendedBy(stat) { // A conflict copy has another inode.
@@ -34,7 +46,7 @@ func (c *client) storePublication(v *view) error {
 	s.setLease(c.remote.GetLease())
 	records := maps.Collect(maps.All(s.getRecords()))
 	previous, hasRecord := records[v.handle]
-	isSufficient := previous.isPublication && stat.AppendBase <= previous.revision
+	isSufficient := previous.isPublication && !previous.isGrant && stat.AppendBase <= previous.revision
 	if isSufficient || s.lease.IsFenced() || !hasRecord && len(records) >= protocol.MaxStoredViewCount {
 		return nil
 	}
@@ -47,17 +59,18 @@ func (c *client) storePublication(v *view) error {
 	return c.sendStoredViews(&protocol.StoreViewsRequest{Added: []protocol.StoredView{stored}}, records)
 }
 
-// addPublication returns handle with the last revision that its view is known to have reached.
-func (t *takeover) addPublication(handle fileHandle) fileHandle {
-	stored, label := t.storedViews[handle], makeDraftLabel(handle)
+// addPublication returns handle with the last revision that its view is known to have reached. Without isCertain, the
+// host has seen that only if it reclaims a lock.
+func (t *takeover) addPublication(handle fileHandle) (_ fileHandle, isCertain bool) {
+	stored, label, isCertain := t.storedViews[handle], makeDraftLabel(handle), true
 	if stored != nil && stored.IsPublication {
-		handle.revision = stored.Snapshot.Stat.Revision
+		handle.revision, isCertain = stored.Snapshot.Stat.Revision, !stored.IsGrant
 	}
 	// The gateway can have failed before its record, and an unlock of the file itself makes none.
 	for _, applied := range t.appliedCalls {
-		if applied.Inode == handle.inode && session.HasLabel(applied.CallID, label) {
-			handle.revision = max(handle.revision, applied.Revision)
+		if applied.Inode == handle.inode && session.HasLabel(applied.CallID, label) && applied.Revision >= handle.revision {
+			handle.revision, isCertain = applied.Revision, true
 		}
 	}
-	return handle
+	return handle, isCertain
 }

@@ -38,13 +38,13 @@ type viewStore struct {
 }
 
 type viewRecord struct {
-	revision      model.Revision
-	byteCount     int
-	isPublication bool
+	revision               model.Revision
+	byteCount              int
+	isPublication, isGrant bool
 }
 
 func makeViewRecord(stored *protocol.StoredView) viewRecord {
-	return viewRecord{stored.Snapshot.Stat.Revision, stored.Msgsize(), stored.IsPublication}
+	return viewRecord{stored.Snapshot.Stat.Revision, stored.Msgsize(), stored.IsPublication, stored.IsGrant}
 }
 
 func (s *viewStore) getRecords() map[fileHandle]viewRecord {
@@ -142,7 +142,7 @@ func (c *client) updateStoredViews(added []*view) error {
 func (c *client) isRecordCurrent(handle fileHandle, record viewRecord) bool {
 	v := c.findView(handle)
 	if record.isPublication {
-		return v != nil && v.getMode().hasWrite()
+		return v != nil && (record.isGrant || v.getMode().hasWrite())
 	}
 	return v != nil && v.isClean() && v.file.GetStat().Revision == record.revision
 }
@@ -182,8 +182,10 @@ func (c *client) dropStoredSnapshot(v *view, revision model.Revision) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	kept, request := maps.Collect(maps.All(s.getRecords())), &protocol.StoreViewsRequest{}
+	if c.isRecordCurrent(v.handle, kept[v.handle]) { // Another request has replaced it meanwhile.
+		return nil
+	}
 	if v.getMode().hasWrite() {
-		revision = max(revision, kept[v.handle].revision) // Another request can have stored a publication meanwhile.
 		stored := protocol.StoredView{Handle: v.handle.appendFields(nil), IsPublication: true}
 		stored.Snapshot.Stat.Revision = revision
 		kept[v.handle], request.Added = makeViewRecord(&stored), []protocol.StoredView{stored}

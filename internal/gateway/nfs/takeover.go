@@ -40,12 +40,15 @@ type takeover struct {
 	drafts, refusedDrafts []*protocol.Draft
 	creations             map[model.InodeID]*protocol.CreatedFile
 	hasDraft              map[model.InodeID]bool
+	// hasRefusal has the files with a failed reclaim. What remains of them is no sign of a close or an unlock.
+	hasRefusal map[model.InodeID]bool
 }
 
 func fetchTakeover(transport *remote.Client, shardCount int, hasContinued bool) (*takeover, error) {
 	t := &takeover{
 		lease: transport.GetLease(), locks: map[model.InodeID][]protocol.HeldLock{},
 		creations: map[model.InodeID]*protocol.CreatedFile{}, hasDraft: map[model.InodeID]bool{},
+		hasRefusal: map[model.InodeID]bool{},
 	}
 	t.hasContinued.Store(hasContinued)
 	inventory, err := transport.FetchInventory(transport.NewCallContext(), t.lease)
@@ -129,12 +132,28 @@ func (t *takeover) returnRemains(remains *session.Remains, isRefused bool) {
 	}
 }
 
+func (t *takeover) recordRefusal(inode model.InodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.hasRefusal[inode] = true
+}
+
+func (t *takeover) isRefused(inode model.InodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.hasRefusal[inode]
+}
+
 // listUnreclaimed returns the remains that no open has taken, and those that must become conflict copies.
 func (t *takeover) listUnreclaimed() (closed, abandoned []session.Remains) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, staged := range t.drafts {
-		closed = append(closed, session.Remains{Lease: t.lease, Draft: staged})
+		if t.hasRefusal[staged.Request.File.Inode] {
+			abandoned = append(abandoned, session.Remains{Lease: t.lease, Draft: staged})
+		} else {
+			closed = append(closed, session.Remains{Lease: t.lease, Draft: staged})
+		}
 	}
 	for inode, created := range t.creations {
 		if !t.hasDraft[inode] {
@@ -170,8 +189,8 @@ func (c *compound) finishTakeover(t *takeover) (err error) {
 			&request.ID)
 		err = cmp.Or(err, abandonErr)
 	}
-	unlocks, endsExclusiveLock := c.client.listUnreclaimedLocks(t)
-	err = cmp.Or(err, c.publishRestoredViews(endsExclusiveLock))
+	unlocks, unlockedFiles := c.client.listUnreclaimedLocks(t)
+	err = cmp.Or(err, c.publishRestoredViews(unlockedFiles))
 	for _, request := range unlocks {
 		err = cmp.Or(c.client.remote.LowerLock(c.client.remote.NewCallContext(), t.lease, request), err)
 	}
@@ -187,12 +206,12 @@ func (c *compound) publishRemains(remains session.Remains) error {
 	return restored.PublishDraft(c.user.getCaller())
 }
 
-// publishRestoredViews publishes the drafts whose writers have all closed. After an unlock it also publishes the edits
-// in place, since any of them can have been made under that lock.
-func (c *compound) publishRestoredViews(followsUnlock bool) (err error) {
+// publishRestoredViews publishes the drafts whose writers have all closed, and those that the end of an exclusive lock
+// on one of unlockedFiles would have published.
+func (c *compound) publishRestoredViews(unlockedFiles []model.InodeID) (err error) {
 	for _, v := range c.client.listAllViews() {
 		file := c.client.lockFile(v.handle.inode)
-		if v.draft.sequence == restoredSequence && (!v.getMode().hasWrite() || followsUnlock && !v.draft.isRewrite) {
+		if v.draft.sequence == restoredSequence && (!v.getMode().hasWrite() || v.followsUnlock(unlockedFiles)) {
 			err = cmp.Or(c.publishOpenView(v), err)
 		}
 		c.client.unlockFile(file)
@@ -200,8 +219,19 @@ func (c *compound) publishRestoredViews(followsUnlock bool) (err error) {
 	return err
 }
 
-// listUnreclaimedLocks returns the unlocks for the ranges of the inventory that no lock state has.
-func (c *client) listUnreclaimedLocks(t *takeover) (unlocks []*protocol.LockRequest, endsExclusiveLock bool) {
+// followsUnlock describes a restored draft. It requires the mutex of the openFile.
+func (v *view) followsUnlock(unlockedFiles []model.InodeID) bool {
+	if slices.Contains(unlockedFiles, v.handle.inode) {
+		return !v.draft.isRewrite || v.draft.wasLocked
+	}
+	return !v.draft.isRewrite && !v.hasExclusiveLock() && slices.ContainsFunc(unlockedFiles, func(id model.InodeID) bool {
+		return slices.Contains(v.draft.guardFiles, id) || slices.Contains(v.draft.guardFiles, model.UnlistedGuard)
+	})
+}
+
+// listUnreclaimedLocks returns the unlocks for the ranges of the inventory that no lock state has, and the files on
+// which the host has ended an exclusive lock.
+func (c *client) listUnreclaimedLocks(t *takeover) (unlocks []*protocol.LockRequest, unlockedFiles []model.InodeID) {
 	for inode, inventory := range t.locks {
 		file := c.lockFile(inode)
 		for _, held := range inventory {
@@ -209,12 +239,14 @@ func (c *client) listUnreclaimedLocks(t *takeover) (unlocks []*protocol.LockRequ
 				lock := model.Lock{Owner: held.Lock.Owner, Flock: held.Lock.Flock, Start: unclaimed.Start,
 					End: unclaimed.End}
 				unlocks = append(unlocks, &protocol.LockRequest{File: held.File, Lock: lock})
-				endsExclusiveLock = endsExclusiveLock || held.Lock.Mode == model.LockExclusive
+				if held.Lock.Mode == model.LockExclusive && !t.isRefused(inode) {
+					unlockedFiles = append(unlockedFiles, inode)
+				}
 			}
 		}
 		c.unlockFile(file)
 	}
-	return unlocks, endsExclusiveLock
+	return unlocks, unlockedFiles
 }
 
 // subtractLocks returns the parts of lock that its owner does not have through any open of f.

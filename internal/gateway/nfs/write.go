@@ -33,6 +33,10 @@ type draft struct {
 	// sequence is the client.changeCount of the first change. author has made them all, or is 0.
 	sequence uint64
 	author   model.User
+	// These describe a restored draft: the other files on which its author had an exclusive lock at its last commit, and
+	// whether it was written under any lock.
+	guardFiles []model.InodeID
+	wasLocked  bool
 }
 
 func (d *draft) isPureAppend() bool {
@@ -265,7 +269,8 @@ func (c *compound) publishView(v *view) error {
 func (c *client) getWriteVerifier() uint64 { return c.instanceID + c.failureCount.Load() }
 
 // publishGuardedViews precedes the unlock of a lock that was granted when client.changeCount was grantSequence. A lock
-// often guards other files, so it publishes those that the caller alone has changed and committed since.
+// often guards other files, so it publishes those that the caller alone has changed and committed since. A file
+// with an exclusive lock of its own waits for that unlock, since its writer can be another process of the same user.
 func (c *compound) publishGuardedViews(grantSequence uint64) (err error) {
 	owner := c.client
 	owner.mutex.Lock()
@@ -279,7 +284,8 @@ func (c *compound) publishGuardedViews(grantSequence uint64) (err error) {
 		owner.mutex.Lock()
 		_, isCommitted := owner.committedViews[v]
 		owner.mutex.Unlock()
-		if isCommitted && v.draft.sequence > grantSequence && v.draft.author == model.MakeUser(c.user.uid) {
+		isGuarded := v.draft.sequence > grantSequence && v.draft.author == model.MakeUser(c.user.uid)
+		if isCommitted && isGuarded && !v.hasExclusiveLock() {
 			err = cmp.Or(err, c.publishOpenView(v))
 		}
 		owner.unlockFile(file)
