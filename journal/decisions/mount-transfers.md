@@ -38,6 +38,33 @@ The first version kept every segment alive through a pointer into it: copying 1 
 Stripes alone gained little for reads (2.43 s to 2.22 s in an earlier run). The profile showed twice as much decryption as the file needs: with plain LRU,
 blocks that the reader had passed were fresher than the prefetched ones, which were evicted and fetched again.
 
+## The cold read of a new file
+
+`bench large-file --size-mib 256` on 4 cores read at 0.3 times the rate of SeaweedFS, where af914e5 had once had 1.4. **It is no regression:** in alternating runs af914e5 had
+223 and 229 MiB/s, and 36d97cb7 had 217, 320 and 338. The read overlaps the export, which uses the same cores:
+
+| CPU for 256 MiB, s | Reader | Mount | Gateways | Simulated store |
+|---|---|---|---|---|
+| During the export: 1.1 s | 0.22 | 0.43 | 1.3 | 1.7 to 2.0 |
+| After it: 0.32 to 0.38 s | 0.20 | 0.39 | 0.34 | 0.02 |
+
+The following runs have `--export-delay 20s`, in MiB/s.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| The governor samples after 4 large transfers. It had left the first 128 MiB on one processor | 520, 558, 544 | 570, 670, 630 | Yes. `GOMAXPROCS=4` gives 603, 685, 660 |
+| The same for 512 MiB | 680, 621, 594, 673 | 679, 675, 646, 697 | The gain is a fixed time |
+| 4 MiB of kernel read-ahead instead of 2, for 512 MiB | 679, 675, 646, 697 | 624, 638, 603, 646 | No. `dd` had suggested a gain of 18% |
+
+Not built, with their share of a profile:
+
+| Option | Share | Why not |
+|---|---|---|
+| CRC-32C instead of `Content-MD5` for parts | 25% of the gateways during the export | It changes the requests that create and complete an upload, and could not be tested on Amazon S3 |
+| A reply to the kernel straight from the cached block | 13% of the mount | The kernel's copy would take over the cache misses |
+| Recycled buffers for reads of chunks | 6% of the gateways | Four packages would have to agree on who owns a reply |
+| Frames that refer to their payload instead of copying it | 5% of the gateways; 10% of a writing mount | A sender could no longer reuse its buffer when a call returns |
+
 ## Commands per file
 
 `tar x` as root made five commands per file: create, `futimens`, `fchown`, `fchmod` and save. The three attribute changes now travel with the first save.

@@ -24,4 +24,20 @@ A first read took 2.8 to 3.3 ms at the median in all nine.
 
 - **Preallocated segments.** [An earlier prototype](chunks.md) saved 1.2 ms for each chunk. Creating, renaming and syncing the directory of a chunk were about 4% of the
   gateways' profile, and its write and sync 12%. Segments need an index, recovery of a torn tail and a new format, and write as many bytes, which is the limit at this load.
+  A second prototype wrote 704 KiB with direct I/O on ext4 without a journal, in three alternating runs:
+
+  | Layout | 3 writers: median, ms | 12 writers: MB/s | CPU, µs |
+  |---|---|---|---|
+  | A file for each chunk, as now | 2.4, 2.8, 3.1 | 1,215, 1,217, 1,029 | 710 to 920 |
+  | The same without the rename | 2.2, 2.2, 2.9 | 1,034, 1,128, 1,203 | 580 to 780 |
+  | A segment from `fallocate` | 1.9, 2.4, 1.7 | 1,614, 1,520, 1,290 | 160 to 190 |
+  | A segment that was written before | 1.2, 1.3, 1.6 | 1,746, 1,964, 2,254 | 130 to 160 |
+
+  So files reach 80% of the rate of new segments, and 62% of that of recycled ones. Segments would save 1 of the 5.5 ms of a save, and 1.7 of its 10 to 12 ms of gateway CPU.
+  Only a gateway could recycle them: a versioned store frees nothing, and it writes nine tenths of the bytes.
 - **One command.** The save could create the chunk's record itself. Its commit must still follow the bytes, so that would save CPU (an estimated 0.1 of 19 ms) and no time.
+
+## What would still miss the limits
+
+The first read of a document at the 99th percentile, 4.3 MB, took 15 ms, of which the mount used 8 ms of CPU. That leaves 2 ms of the limit for a cached read, whatever the layout of chunks.
+On 4 busy cores `bench claims --hosts 8 --sparse --size-divisor 1 --duration 10s` had no violation at 0.004x and 0.008x, with a save p99 of 64 and 58 ms and a cached read p99 of 61 and 97 ms.

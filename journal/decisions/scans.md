@@ -61,15 +61,18 @@ With `--round-trip 1ms --stores 1 --entries 300`, which SeaweedFS has no counter
 | 0f0fdea | 5,382, 4,776, 4,638 | 5,789, 5,261, 5,806 | 2,879, 2,149, 2,562 | 30, 29, 29 | 166, 159, 161 |
 | 4b34605 | **2,504, 3,427, 3,378** | 10,938, 6,959, 11,539 | 2,809, 3,082, 3,461 | 73, 86, 87 | 161, 158, 157 |
 
-**Bold ratios miss the target of 2.** Only these are shown to be near a floor:
+**Bold ratios miss the target of 2.** [A later comparison](floors-of-everyday-commands.md) has the floor of each. I had taken `du` to be near its floor, by a FUSE request of 73 to 89 µs. That was a busy machine's, and it is about 20.
 
-| Row | Floor | Measured |
+**`ls -l` of 300 files at 1 ms had become slower.** My guess was a first page that had changed. But it also happened to old files: if the first page came with the lookup of the directory,
+the scan never used up its initial skip count. So it did not read ahead, sent the first name after the page to the shard, and then looked unordered.
+Eight hits now clear that count, and a scan of over 64 entries renews its lease before it ends. The two were measured together, in two alternating runs of three hosts each:
+
+| `--round-trip 1ms` | Before | After |
 |---|---|---|
-| `du` | 1.3 FUSE requests for each file, of 73 to 89 µs on a server without logic: 95 to 116 µs | 108 µs |
-| `tar x`, `rm -r`, `chmod -R` | One call and one commit for each durable step: 2, 1 and 1 | 2.05, 1.1 and 1.1 commands, and at most 0.3 other calls that the program waits for. A commit's own time was not bounded. |
-
-The rows with 64 workers are bound by CPU here, and nothing was changed for them. **`ls -l` of 300 just-written files at 1 ms is slower than before.** It makes 8 to 10 single lookups,
-probably because a first page that has expired and changed counts as useless. The cold large read overlaps the export on the same cores; in four alternating pairs it had 160, 142, 151 and 439, against 222, 192, 277 and 336 for the old version, which does not rule out a regression.
+| 300 files: lookups at a gateway | 8 to 9 | At most 2 in a test |
+| ms | 84, 112, 60; 125, 94, 37 | 43, 53, 70; 70, 53, 60 |
+| 5,000 files, ms | 696, 746, 616; 951, 473, 1,078 | 291, 320, 311; 613, 469, 730 |
+| 1,000 files without a delay, median of 25, ms | 54 | 52 |
 
 ## Other features, with the `s3` profile
 
@@ -84,6 +87,31 @@ Single runs.
 | Strict mode: `ls -l` of 20 files by a path of three directories | 4.4 s | 3.2 s: two requests in sequence for each directory instead of three |
 | Strict mode: `tar x`, `rm -r` of 100 files | 24, 15 s | Not repeated |
 | Shared opens: `tar x` of 100 files | | 0.73 s, against 0.77 s without them |
+
+A second pass, in two alternating runs:
+
+| Command | Before, s | After, s | Change |
+|---|---|---|---|
+| `fsck` of 50,000 keys | 5.9, 8.5 | 1.8, 1.7 | 64 directories at a time instead of 16, unless it compares content |
+| `cmp` of a version of 256 MiB below `.duplexfs-versions` | 7.0, 7.8 | 1.6, 3.1 | Up to 12 blocks ahead for each mount, on the bulk connections. Each still has its own HEAD |
+| `tac` of 11 MB | 3.4, 4.8 | 0.5, 0.6 | A descent of 256 KiB selects large blocks, and fetches 4 MiB below it |
+| Strict mode: `ls -l` of 20 files by a path of four directories | 3.9, 4.0 | 2.2, 2.1 | The HEAD of a known file or marker no longer precedes or follows the listing of its prefix |
+| Strict mode: `tar x` of 40 files | 8.1, 9.2 | 6.5, 5.8 | The same |
+| Strict mode: `rm -r` of those | 5.9, 9.9 | 5.5, 4.9 | The same |
+
+`bench claims --hosts 16 --stores 1 --sparse --load 0.02 --duration 12s` with and without these changes, three alternating runs: gateways 623, 585, 616 and 589, 598, 636 µs; mounts 240, 223, 235 and 234, 243, 234.
+
+Timed once, and left as they are:
+
+| Command | Time | Bound by |
+|---|---|---|
+| `import` of 100,000 keys; `sync` of them | 3.8 s; 15 s | Not examined |
+| `restore` of 1,000 files; `history` of 30 versions | 3.3 s; 0.2 s | |
+| A write or read of 100 bytes through a writable descriptor; with shared opens | 23 to 32 µs; 24 to 44 µs | One FUSE request |
+| A random read of 4 KiB in a cold file | 19 ms | One GET |
+| `mv` of many files | 22 ms each | The HEAD that finds an earlier API delete |
+| SQLite: an insert; a select | 26 ms; 8 ms | 15 and 4 commits, of which 9 and 4 change a lock |
+| `git add` | 16 ms for each file | 4.5 commits and 8 lookups |
 
 ## What failed
 
