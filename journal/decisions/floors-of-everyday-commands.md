@@ -35,7 +35,7 @@ Rates are per second, and ratios and floors use medians.
 | Large write, MiB | 213, 279, 217 | 117, 178, 231 | 1.2 | 3 copies on one disk | 250 to 390 | Undecided: 56 to 87% of the disk |
 | Unlink, 64 workers | 5,266, 5,151, 5,447 | 3,543, 2,856, 3,107 | 1.7 | 2, 1, 1 | over 50,000 | Missed: CPU |
 | Create + `fsync`, 64 workers | 1,820, 1,766, 1,835 | 1,407, 1,145, 1,458 | 1.3 | 5, 1, 2 | over 50,000 | Missed: CPU |
-| `ls -l` of new files | 13,484, 10,030, 9,914 | 8,254, 6,698, 9,260 | 1.2 | 1.2, 0, 0 | 32,000 | Missed: 31% |
+| `ls -l` of new files | 13,484, 10,030, 9,914 | 8,254, 6,698, 9,260 | 1.2 | 1, 0, 0 | 38,000 | Missed: 26% |
 | `tar x` | 258, 248, 271 | 96, 215, 275 | 1.2 | 8.6, 1.15, 2.05 | 750 | Missed: 34% |
 | Rename across directories, 16 hosts | 1,023, 774, 891 | 619, 1,048, 847 | 1.1 | 4.3, 3.1, up to 3.8 | 7,000 | Missed: CPU |
 | Lock + edit + `fsync`, 64 workers | 1,539, 1,436, 1,428 | 1,594, 1,149, 1,464 | 1.0 | 7, 1 and a HEAD, 2 | about 50,000 | Missed: CPU |
