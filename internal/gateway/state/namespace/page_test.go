@@ -78,18 +78,21 @@ func TestPageEqualsLookupsUntilACommandRecordsAChange(t *testing.T) {
 func TestPageIsFoundByTheCurrentLocationOfItsDirectory(t *testing.T) {
 	h := newSimulation(t).addHost("h0")
 	directory := h.createDirectory(root, "old")
-	for _, name := range []string{"a", "b", "c"} {
+	for _, name := range []string{"a", "b", "c", "d"} {
 		h.createFile(locate(directory, name), "inline")
 	}
-	request := protocol.PageRequest{Shard: directory.Home(), Location: locate(root, "old"), Start: "b", Limit: 1}
+	request := protocol.PageRequest{Shard: directory.Home(), Location: locate(root, "old"), Start: "b", Limit: 2}
 	expected := []protocol.PageEntry{
 		{Name: "b", Snapshot: model.Snapshot{Stat: h.openFile(locate(directory, "b")).Snapshot.Stat}},
+		{Name: "c", Snapshot: model.Snapshot{Stat: h.openFile(locate(directory, "c")).Snapshot.Stat}},
 	}
 	expectedPage := &protocol.Page{
-		Lease: protocol.ReadLease{Directory: directory}, Entries: expected, More: true, Next: "c", IsExhaustive: true,
+		Lease: protocol.ReadLease{Directory: directory}, Entries: expected, More: true, Next: "d", IsExhaustive: true,
 		TouchTime: h.openFile(request.Location).Snapshot.Stat.Attributes.ModifyTime,
 	}
 	require.Equal(t, expectedPage, h.readPage(request))
+	request.Limit, expectedPage.Entries, expectedPage.Next = 1, expected[:1], "b\x00"
+	require.Equal(t, expectedPage, h.readPage(request), "a page of one name says nothing about the next")
 
 	require.NoError(t, h.renameEntry(locate(root, "old"), locate(root, "new")))
 	require.Nil(t, h.readPage(request))
