@@ -41,7 +41,11 @@ name. Its ancestors are not, because the root is on every path.
 
 With the imports of one directory held for 45 s, 200 lookups in another directory of the same shard sent 201 HEADs
 before, and fewer than 100 now (`TestOnlyTheDirectoryWithAnImportBacklogChecksTheBucket`). Without a backlog a lookup
-pays one atomic load and one reading of the clock.
+pays one atomic load.
+
+At first a lookup resolved the late prefixes itself, and took every directory for stale if that failed. Behind a shard
+without a quorum it does fail, so a listing of the root failed too: `TestShardThatRegainsItsQuorumServesNoOutdatedContent`
+caught that in 2 of 3 runs. A background task now resolves them.
 
 ## Not covered
 

@@ -54,7 +54,7 @@ type Service struct {
 	bucket *bucket.Client
 	// engine reaches every shard through the node, and so cannot run the procedures of a key.
 	engine           *engine.Engine
-	staleDirectories staleDirectories
+	staleDirectories atomic.Pointer[[]staleDirectory]
 	// terms holds the current term of each shard that the node leads.
 	terms shard.TermRegistry[term]
 
@@ -165,7 +165,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer cancel()
 	for _, run := range []func(context.Context){
 		s.workers.stopAfter, s.health.Run, s.checkUsedNames, s.storeUsedNames, s.checkChangedDirectories,
-		s.publishMetrics,
+		s.trackStaleDirectories, s.publishMetrics,
 	} {
 		group.Go(func() { run(ctx) })
 	}

@@ -10,44 +10,51 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
-// staleDirectoryLifetime is far below the interval at which gateways report late directories.
-const staleDirectoryLifetime = 100 * time.Millisecond
+// staleDirectoryInterval is far below the interval at which gateways report late directories.
+const staleDirectoryInterval = 250 * time.Millisecond
 
-// staleDirectories caches the directories of health.DirectoryLags. It is safe for concurrent use.
-type staleDirectories struct {
-	mutex sync.Mutex
-	// ids has the deepest existing directory of each prefix, in which a host would miss the first name of the rest.
-	ids []model.InodeID
-	// isComplete is false if a prefix could not be resolved.
-	isComplete bool
-	// expiry is on clock.Now.
-	expiry time.Duration
+// staleDirectory is the deepest existing directory of a prefix of health.DirectoryLags. There a host would miss the
+// next name. id is 0 until the prefix has been resolved.
+type staleDirectory struct {
+	prefix string
+	id     model.InodeID
 }
 
-// hasImportBacklog reports whether the imports of directory are too late, although the feed is not.
+// hasImportBacklog reports whether the imports of directory are too late, although the feed is not. It does not block.
 func (s *Service) hasImportBacklog(directory model.InodeID) bool {
-	if !s.health.Directories.IsAnyStale() {
-		return false
-	}
-	d := &s.staleDirectories
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if clock.Now() >= d.expiry {
-		d.ids, d.isComplete = s.resolveStalePrefixes()
-		d.expiry = clock.Now() + staleDirectoryLifetime
-	}
-	return !d.isComplete || slices.Contains(d.ids, directory)
+	stale := s.staleDirectories.Load()
+	return stale != nil && slices.ContainsFunc(*stale, func(other staleDirectory) bool { return other.id == directory })
 }
 
-func (s *Service) resolveStalePrefixes() (ids []model.InodeID, isComplete bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), pathTimeout)
-	defer cancel()
-	for _, prefix := range s.health.Directories.ListStalePrefixes() {
-		id, _, err := s.engine.Resolver.Resolve(ctx, prefix)
-		if err != nil {
-			return nil, false
+// trackStaleDirectories runs until ctx ends. No lookup waits for it, since a prefix can lead through a stopped shard.
+func (s *Service) trackStaleDirectories(ctx context.Context) {
+	var stale []staleDirectory
+	for clock.Sleep(ctx, staleDirectoryInterval) == nil {
+		if len(stale) > 0 || s.health.Directories.IsAnyStale() {
+			stale = s.resolveStalePrefixes(ctx, stale)
+			s.staleDirectories.Store(new(stale))
 		}
-		ids = append(ids, id)
 	}
-	return ids, true
+}
+
+// resolveStalePrefixes keeps the previous id of a prefix that it cannot resolve. isPathStale covers the paths through
+// a shard that stays unavailable.
+func (s *Service) resolveStalePrefixes(ctx context.Context, previous []staleDirectory) []staleDirectory {
+	ctx, cancel := context.WithTimeout(ctx, pathTimeout)
+	defer cancel()
+	prefixes := s.health.Directories.ListStalePrefixes()
+	stale := make([]staleDirectory, len(prefixes))
+	var lookups sync.WaitGroup
+	for index, prefix := range prefixes {
+		lookups.Go(func() {
+			id, _, err := s.engine.Resolver.Resolve(ctx, prefix)
+			previousIndex := slices.IndexFunc(previous, func(other staleDirectory) bool { return other.prefix == prefix })
+			if err != nil && previousIndex >= 0 {
+				id = previous[previousIndex].id
+			}
+			stale[index] = staleDirectory{prefix, id}
+		})
+	}
+	lookups.Wait()
+	return stale
 }

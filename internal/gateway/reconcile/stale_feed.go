@@ -14,7 +14,7 @@ import (
 const pathTimeout = time.Second
 
 // isFeedStaleFor reports whether the events of the keys in directory can be too late for a read without a check.
-// The directory 0 asks whether the feed or a shard is stale. For another it can block while anything is.
+// The directory 0 asks whether the feed or a shard is stale. For another it can block while some shard is.
 func (s *Service) isFeedStaleFor(directory model.InodeID) bool {
 	if s.health.Feed.IsStale() || directory != 0 && s.hasImportBacklog(directory) {
 		return true
