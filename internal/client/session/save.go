@@ -84,6 +84,14 @@ type pendingSave struct {
 // PublishDraft makes the unsaved changes of f durable and visible, atomically.
 func (f *File) PublishDraft(caller Caller) error { return f.saveFor(&saveOptions{caller: caller}) }
 
+// SyncWrite is PublishDraft for a synchronous write. A later Sync then has no appends of its own, as after a Sync.
+func (f *File) SyncWrite(caller Caller) error {
+	f.session.mutex.Lock()
+	f.handle.writing.isUnsynced = false
+	f.session.mutex.Unlock()
+	return f.PublishDraft(caller)
+}
+
 // StageDraft makes the unsaved changes of f durable without publishing them.
 func (f *File) StageDraft(caller Caller) error {
 	return f.saveFor(&saveOptions{mode: stageMode, caller: caller})

@@ -65,7 +65,7 @@ func (s *server) writeBytes(input *fuse.WriteIn, opened *description, writer ses
 	s.recordKernelSize(opened, input.Offset+uint64(len(data)))
 	if isSynchronous && !isPartial {
 		defer s.recordSyncer(opened, writer)
-		return opened.file.PublishDraft(writer)
+		return opened.file.SyncWrite(writer)
 	}
 	return nil
 }

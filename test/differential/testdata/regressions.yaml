@@ -279,3 +279,6 @@ fsync fails for an edit that only the flock of another thread has preceded:
 fsync after a synchronous append has no changes of its own:
   t0 open 7 a CREAT|TRUNC|WRONLY; t0 write 7 hhh 0; t0 close 7; t0 open 8 a CREAT|RDWR; t0 write 8 D 0;
   t1 open 54 a APPEND|CREAT|SYNC|TRUNC|WRONLY; t1 write 54 m 5; t1 fsync 54
+fsync after a synchronous append through a read-write handle has no changes of its own:
+  t0 open 7 a CREAT|TRUNC|WRONLY; t0 write 7 hhh 0; t0 close 7; t0 open 8 a CREAT|RDWR; t0 write 8 D 0;
+  t1 open 54 a APPEND|CREAT|SYNC|TRUNC|RDWR; t1 write 54 m 5; t1 fsync 54
