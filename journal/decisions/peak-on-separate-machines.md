@@ -9,3 +9,5 @@ One 32-core machine holds 0.3x. Its disk takes neither the 380 GB that ten minut
 2. Does 4x hold for 2 minutes, with the gateways' CPU per operation within 25% of that at 1x?
 
 The smallest cluster for the first has about 20 store nodes, because each has 23 GB of free disk. [separate-machines.md](separate-machines.md) has the earlier attempts, which failed.
+
+After the third long run, one more: does the overload that followed the partition remain with 14 gateways and a third more cores for the store?
