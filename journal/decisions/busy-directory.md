@@ -15,6 +15,9 @@ The study estimated that 15,000 files/s in one directory need stripes, from 3,20
 PUTs were visible with a p99 of 0.67 s. Four cores cannot generate 15,000/s, so that rate is computed, not run. Stripes were not built. Claiming 15,000 files a second by rename
 is another matter: each costs a copy and a delete, and no change here makes that possible.
 
+On a quiet 32-core machine at `6df04447`, one run of 40 s with `put_new=15000` then had 15,054 PUT/s. They were visible
+with a p99 of 387 ms, and `stat` had a p99 of 6.2 ms, within all limits.
+
 ## Isolation
 
 A directory whose imports need requests, and fall behind, delayed all others in three ways.

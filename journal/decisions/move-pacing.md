@@ -34,6 +34,9 @@ A later profile of 80,000 files had 840 µs in the gateways and 320 µs in the s
 `encoding/xml` for the response of each copy, 2.4% of the gateways' time, which the scanner of listings now reads. The
 gain is below the noise of a run. The HEAD before each delete is about 7%, and the response of `DeleteObjects` 1.6%.
 
+On a quiet 32-core machine at `6df04447`, `bench rename --files 3000000 --hosts 8 --stores 1 --write-rate 1000` kept 24
+cores busy, and was stopped after 360 s. That time includes the upload and any final check, so it gave no figure.
+
 | Option | Why not |
 |---|---|
 | Replace the HEAD before a delete with listings | A listing costs as much as 12 HEADs, and a claim has 10 files. It would gain only for a flat directory. |
