@@ -117,3 +117,20 @@ Alternating runs on four shared cores could not resolve 10%. So the variants als
 A lookup without the file's bytes, which the READ then gets in its own gateway, took 178 to 203 µs against 149 to 170
 in alternating runs. The rest of the profile is flat: system calls are 28%, allocation 11% and the scheduler 11%. Two
 of three hosts pay a second round trip, to the leader of the shard.
+
+## Finds of an independent tester
+
+A tester with Linux hosts and several users on each found these. Each fix has a test.
+
+| Find | Cause | Change |
+|---|---|---|
+| One lost lock published other users' half-written files, freed their locks, and left them unfenced | After `NFS4ERR_NO_GRACE`, `nfs4_reclaim_open_state` gives up all reclaims, and the server took the rest for closed | `NFS4ERR_RECLAIM_BAD`. What remains of a file with a refusal counts as neither a close nor an unlock |
+| An interrupted unlock published every user's edits, but no rewrite of its own file | The takeover knew only that some lock had ended | A draft records the files that its author has locked |
+| An unlock published an edit that another process of the user had begun under its own lock | No request names a process | A file with an exclusive lock waits for that unlock |
+| A lock that had advanced across a rewrite was lost at a takeover | Nothing recorded that revision | Such a grant stores it, at one more command |
+| The creator of a lost `O_EXCL` name was not fenced at another gateway | No reclaim shows `O_EXCL` | Each lost never-saved file fences its user until its close |
+| One user's shared lock advanced another user's reader | They had one view | Each user has its own read-only views |
+
+**Limits.** Within one user of one host, an unlock still publishes another process's flushed, unlocked edit, and a lock
+still refreshes another process's reader. Both send the requests of a single process that relies on exactly that.
+Linux flushes nothing at a rename, so a file that is renamed before its `fsync` or `close` has the name while empty.

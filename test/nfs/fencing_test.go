@@ -1,6 +1,8 @@
 package nfs
 
 import (
+	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,4 +64,35 @@ func TestSilentHostsLoseTheirLeases(t *testing.T) {
 			os.close(descriptor)`)
 	f.requireContent("report", "first half, second half")
 	f.requireContent("created", "first half, second half")
+}
+
+func TestAnotherGatewayFencesEachUserThatHasLostALockOrAnExclusiveName(t *testing.T) {
+	f := newFixture(t)
+	for _, name := range []string{"data", "first.lock", "second.lock"} {
+		f.writeFile(name, "old")
+	}
+	h := f.mountHost(0)
+	var holders []*process
+	for index, source := range []string{
+		`lock = os.open("first.lock", os.O_RDWR); fcntl.flock(lock, fcntl.LOCK_EX)`,
+		`lock = os.open("second.lock", os.O_RDWR); fcntl.flock(lock, fcntl.LOCK_EX)`,
+		`lock = os.open("created.lock", os.O_WRONLY | os.O_CREAT | os.O_EXCL)`,
+	} {
+		holders = append(holders, h.startProcess())
+		holders[index].runSource(fmt.Sprintf("set_user(%d); %s", 1000+index, source))
+	}
+	h.SetTarget("")
+	f.waitUntil(func() error { return os.Symlink("successor", f.getPath("created.lock")) })
+	h.SetTarget(f.cluster.Info.NFSAddresses[1])
+	for _, holder := range holders {
+		holder.runSource(`
+			assert_equal(get_errno(write_file, "data", "stale"), "EIO")
+			assert_equal(get_errno(os.unlink, "created.lock"), "EIO")`)
+	}
+	f.requireContent("data", "old")
+	for _, holder := range holders {
+		holder.runSource(`
+			get_errno(os.close, lock)
+			write_file("data", "unfenced")`)
+	}
 }

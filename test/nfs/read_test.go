@@ -132,3 +132,17 @@ func TestReaderFollowsAppendsAndRenames(t *testing.T) {
 			time.sleep(0.02)
 		assert_equal((appended, os.listdir(), get_errno(open, "current")), (b"two\n", ["first"], "ENOENT"))`)
 }
+
+func TestLockOfAnotherUserLeavesAReaderItsSnapshot(t *testing.T) {
+	f := newFixture(t)
+	f.importObject("scan", "old")
+	reader := f.mountHost(0)
+	locker := reader.startProcess()
+	locker.runSource(`set_user(1001); scan = os.open("scan", os.O_RDONLY)`)
+	reader.runSource(`set_user(1000); scan = os.open("scan", os.O_RDONLY)`)
+	f.importObject("scan", "new")
+	locker.runSource(`
+		fcntl.flock(scan, fcntl.LOCK_SH)
+		assert_equal(os.read(scan, 10), b"new")`)
+	reader.runSource(`assert_equal(os.read(scan, 10), b"old")`)
+}

@@ -193,7 +193,7 @@ func (c *openCall) openExisting(location model.Location) error {
 		return err
 	}
 	defer c.client.unlockFile(file)
-	if joined := file.findJoinedView(c.mode, c.truncates(), &entry.Snapshot.Stat); joined != nil {
+	if joined := file.findJoinedView(c, c.truncates(), &entry.Snapshot.Stat); joined != nil {
 		return c.joinView(file, joined)
 	}
 	opened, err := c.openEntry(location, &entry)
@@ -268,9 +268,9 @@ func (c *openCall) openHandle() error {
 	newest := &entry.Snapshot.Stat
 	// Only an open by name shows whether it truncates.
 	switch existing := findView(file.views, handle); {
-	case existing != nil && existing.accepts(c.mode, true, newest):
+	case existing != nil && existing.accepts(c, true, newest):
 		return c.joinView(file, existing)
-	case existing != nil, file.findJoinedView(c.mode, false, newest) != nil, !c.canStartFrom(newest):
+	case existing != nil, file.findJoinedView(c, false, newest) != nil, !c.canStartFrom(newest):
 		return c.client.redirectOpen(handle)
 	case c.mode.hasWrite() && handle.incarnation != c.client.getIncarnation():
 		// The client can be resuming a view whose committed writes have become a conflict copy.

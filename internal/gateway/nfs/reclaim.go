@@ -71,6 +71,9 @@ func (c *openCall) reclaimOpen() (err error) {
 	}
 	file := c.client.lockFile(handle.inode)
 	defer c.client.unlockFile(file)
+	if handle.revision == 0 && !t.isContinuous(handle) {
+		defer c.fenceCreator(file)
+	}
 	switch existing := findView(file.views, handle); {
 	case existing == nil:
 	case existing.file == nil:
@@ -86,6 +89,18 @@ func (c *openCall) reclaimOpen() (err error) {
 		return errDelay
 	}
 	return c.finishOpen(file, v, v.file, v.draft.sequence != 0 && c.mode.hasWrite())
+}
+
+// fenceCreator follows the reclaim of a never-saved file whose lease has ended. If its name was created with O_EXCL,
+// which no reclaim shows, it counts as a lock.
+func (c *openCall) fenceCreator(file *openFile) {
+	v := findView(file.views, c.current.handle)
+	if v == nil || v.file != nil {
+		return
+	}
+	for _, open := range v.opens {
+		c.client.setLostLock(open, true)
+	}
 }
 
 // continueView sets the content of v. If it fails, v is lost.

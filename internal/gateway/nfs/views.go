@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -77,15 +78,19 @@ func (v *view) updateMode() {
 	v.mode.Store(uint32(mode))
 }
 
-// accepts reports whether an open with mode joins v, when the file has newest. It requires the mutex of the openFile.
-func (v *view) accepts(mode openMode, truncates bool, newest *model.Stat) bool {
+// accepts reports whether call joins v, when the file has newest. It requires the mutex of the openFile.
+func (v *view) accepts(call *openCall, truncates bool, newest *model.Stat) bool {
+	mode := call.mode
 	if v.getContent() == nil || !v.file.CanJoin(newest) {
 		return false
 	}
 	revision, isNeverSaved := v.file.GetStat().Revision, newest.Revision == 0
 	switch {
 	case mode == readMode:
-		return isNeverSaved || !v.getMode().hasWrite() && !v.file.GetStatus().IsDirty && newest.AppendBase <= revision
+		// A lock advances the whole view, so users share none.
+		hasOtherUser := slices.ContainsFunc(v.opens, func(open *openState) bool { return open.uid != call.user.uid })
+		return isNeverSaved ||
+			!hasOtherUser && !v.getMode().hasWrite() && !v.file.GetStatus().IsDirty && newest.AppendBase <= revision
 	case mode == readWriteMode && v.getMode() == readWriteMode:
 		return true // SQLite needs the connections of a process to share their cache and their locks.
 	}
@@ -94,9 +99,9 @@ func (v *view) accepts(mode openMode, truncates bool, newest *model.Stat) bool {
 }
 
 // findJoinedView returns the view that an open joins, or nil. It prefers one with writers.
-func (f *openFile) findJoinedView(mode openMode, truncates bool, newest *model.Stat) (joined *view) {
+func (f *openFile) findJoinedView(call *openCall, truncates bool, newest *model.Stat) (joined *view) {
 	for _, candidate := range f.views {
-		if candidate.accepts(mode, truncates, newest) && (joined == nil || candidate.getMode() >= joined.getMode()) {
+		if candidate.accepts(call, truncates, newest) && (joined == nil || candidate.getMode() >= joined.getMode()) {
 			joined = candidate
 		}
 	}
