@@ -3,9 +3,39 @@
 **Question.** The target is twice SeaweedFS. A row may stay below that if it is within 30% of what its durable commits and
 round trips allow. Which rows are?
 
-**Answer.** At most the large write. Six of 19 rows reach the target, and the other 12 miss both tests.
+**Answer.** None. On a quiet machine 7 of 19 rows reach the target, and the other 12 miss both tests.
 
-## Method
+## On a quiet machine
+
+Three alternating runs at 6df04447 with 32 cores: `bench operations --entries 2000`, `bench small-files --files 8000` and `bench large-file --size-mib 1024`.
+A commit without logic took 378 µs, a FUSE request 29, and a TCP round trip 16. The disk took 2,018 MB/s. The next section explains the floors.
+
+| Row, per second | duplexfs | SeaweedFS | Ratio | Floor | Verdict, and share of the floor's rate |
+|---|---|---|---|---|---|
+| `echo >>` | 329, 527, 317 | 67, 75, 58 | 4.9 | | Met |
+| Cached large read, MiB | 2,931, 3,082, 2,931 | 712, 632, 606 | 4.6 | | Met |
+| Repeated small read | 37,964, 41,102, 37,620 | 12,250, 12,761, 11,502 | 3.1 | | Met |
+| Create in one directory | 2,465, 4,048, 3,026 | 1,121, 1,229, 956 | 2.7 | | Met |
+| First small read | 24,534, 28,095, 26,445 | 11,045, 11,360, 10,507 | 2.4 | | Met |
+| `find` | 32,729, 43,383, 28,740 | 14,205, 17,705, 11,445 | 2.3 | | Met |
+| Cold large read, MiB | 1,300, 1,327, 1,327 | 716, 657, 629 | 2.0 | | Met |
+| `tar x` | 304, 401, 255 | 168, 219, 140 | 1.8 | 960 | Missed: 32% |
+| `mkdir` | 3,899, 6,201, 4,554 | 2,473, 3,005, 2,432 | 1.8 | 20,000 | Missed: 23% |
+| Unlink | 11,271, 17,331, 15,732 | 9,389, 9,514, 9,697 | 1.7 | over 60,000 | Missed |
+| `ls -l` of new files | 7,585, 12,820, 9,192 | 7,091, 8,129, 6,217 | 1.3 | 34,000 | Missed: 27% |
+| Create + `fsync` | 4,476, 5,627, 4,968 | 4,939, 5,066, 4,884 | 1.0 | over 60,000 | Missed |
+| Lock + edit + `fsync` | 3,804, 5,066, 4,476 | 4,807, 5,100, 4,843 | 0.9 | over 60,000 | Missed |
+| Rename | 7,490, 7,179, 6,408 | 8,636, 7,552, 8,210 | 0.9 | over 60,000 | Missed |
+| Rename across directories | 1,106, 1,281, 1,036 | 1,268, 1,440, 1,182 | 0.9 | 10,000 | Missed: 11% |
+| Large write, MiB | 328, 338, 337 | 519, 479, 484 | 0.7 | 640 | Missed: 53% |
+| `rm -r` | 637, 807, 523 | 1,036, 1,185, 856 | 0.6 | 2,100 | Missed: 30% |
+| `du` | 7,350, 9,169, 6,210 | 13,482, 16,854, 9,681 | 0.5 | 26,000 | Missed: 28% |
+| Lock handover | 881, 1,118, 817 | 5,062, 5,200, 4,585 | 0.17 | 13,000 | Missed; the peer's lock is local |
+
+Renames and large writes are slower than at `c07ada0` and `5095ad3`, which had over 10,000 and 400 in other runs. Those builds were not run beside this one.
+For the write I suspect the [bound on the disk's queue](unshrunk-sizes.md), 1 MiB for each node. That was not tested: 4 cores are the limit before it.
+
+## On 4 busy cores
 
 Three alternating runs at 0fc2b241 of `bench operations --entries 1000`, `bench small-files --files 3000` and
 `bench large-file --size-mib 256`, and of the same under `bench/with-peer.sh seaweedfs`. Each had 4 cores of a VM with a
@@ -19,8 +49,6 @@ A floor is the count of the steps that a program waits for, times their cost in 
 | FUSE request | 89, 19, 26 | 18, 19, 19 |
 | Query: a TCP round trip to another process | 49, 19, 23 | 22, 23, 22 |
 | Commit: that, and `fdatasync` on a leader and a follower | 276, 528, 546 | 170, 153, 156 |
-
-## Result
 
 Rates are per second, and ratios and floors use medians.
 
@@ -78,4 +106,4 @@ No part is a step that could be left out. Background commits for the export add 
 | Lock handover | 860 | 340 | 0 | 2.0 | 3.9 | None |
 
 With `--export-delay 20s` the first three rows still cost the gateways 770, 1,150 and 610 µs, so the export is not the cause. In their profiles no function
-exceeds 3%. I looked for one step to remove, and found none. **Not explained:** 32 cores had given [only about twice](small-files.md) the creates of these 4.
+exceeds 3%. I looked for one step to remove, and found none. **Not explained:** 32 cores give under three times the creates of these 4, and little more renames across directories. Something else limits them there.

@@ -48,7 +48,7 @@ blocks that the reader had passed were fresher than the prefetched ones, which w
 | During the export: 1.1 s | 0.22 | 0.43 | 1.3 | 1.7 to 2.0 |
 | After it: 0.32 to 0.38 s | 0.20 | 0.39 | 0.34 | 0.02 |
 
-The following runs have `--export-delay 20s`, in MiB/s.
+With 32 cores it is [2.0 times SeaweedFS](floors-of-everyday-commands.md). The following runs have `--export-delay 20s`, in MiB/s.
 
 | Change | Without | With | Kept |
 |---|---|---|---|

@@ -1,7 +1,8 @@
 # Documents of real sizes
 
 **Problem.** A save above 128 KiB was a commit, a chunk file on a majority, and another commit, in sequence. It cost the gateways about 20 ms of CPU with its export.
-**The target of 70% of the disk's limit with `--size-divisor 1` was not measured:** that needs 800 MB/s from a disk that other work shared.
+**The target of 70% of the disk's limit with `--size-divisor 1` is missed.** On a quiet machine at 6df04447, whose disk took 2,018 MB/s from one appender, 0.02x and 0.025x
+moved 590 and 690 MB/s. Their save p99 was 221 and 234 ms, and their export lag p99 11 and 14 s, without a violation. These are single runs.
 
 | Change | Effect |
 |---|---|
