@@ -87,6 +87,7 @@ func TestScanHealsLostEventsWithoutACheckOfEachFile(t *testing.T) {
 	require.LessOrEqual(t, checkCount, 2*(directoryCount+2))
 	require.NoError(t, f.Cluster.Hosts[0].Restart(t.Context()))
 	require.Equal(t, fmt.Sprint(directoryCount), f.StartProcess(0).RunScript(scan))
+	require.Less(t, f.ReadCounter("duplexfs_name_checks_total"), directoryCount*filesPerDirectory/2)
 }
 
 func TestScanOfUnverifiedFilesShowsTheirOwnPermissions(t *testing.T) {

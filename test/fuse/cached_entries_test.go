@@ -142,5 +142,6 @@ for _ in range(200):
 		return strings.Count(f.Cluster.Hosts[0].ReadLogTail(10_000), strconv.Quote(name))
 	}
 	require.GreaterOrEqual(t, countLookups("file"), 200)
-	require.Equal(t, caller.MayTraceCallers(), countLookups("inner") < 100)
+	mayTrace := caller.CheckTracing() == nil || caller.MayTraceCallers()
+	require.Equal(t, mayTrace, countLookups("inner") < 100)
 }

@@ -18,8 +18,10 @@ type movingHost struct {
 	moveCount  int
 }
 
-func startMovingHost(t *testing.T) *movingHost {
-	h := &movingHost{fixture: newFixture(t)}
+func startMovingHost(t *testing.T) *movingHost { return newFixture(t).addMovingHost() }
+
+func (f *fixture) addMovingHost() *movingHost {
+	h := &movingHost{fixture: f}
 	h.client = h.moveClient(nil, nfsv4.ClientOwner4{CoOwnerid: []byte(h.name)}, 0)
 	h.writeFile("data", "0000")
 	h.writeFile("lock", "0")
@@ -92,20 +94,33 @@ func TestWriterContinuesAfterAnUnlockHasPublishedItsEdit(t *testing.T) {
 	}
 }
 
-func TestWriterDoesNotContinueOnARevisionOfAnotherHost(t *testing.T) {
-	h := startMovingHost(t)
-	unlock := h.editUnderLock(0)
-	unlock()
-	h.writeFile("data", "other")
-	h.moveToNextGateway()
-	content, err := h.data.ReadBytes(t.Context(), 0, 100)
-	if err == nil { // The machine was so slow that the first gateway has stored the snapshot.
-		require.Equal(t, "1000", string(content))
-	} else {
-		requireStatus(t, nfsv4.NFS4ERR_IO, err)
-		requireStatus(t, nfsv4.NFS4ERR_IO, h.data.WriteBytes(t.Context(), []byte("2"), 3))
+// checkUnstoredView repeats check in new directories until its takeover precedes the storing of the view's snapshot.
+func checkUnstoredView(t *testing.T, check func(f *fixture) (wasStored bool)) {
+	const maxAttemptCount = 10
+	f := newFixture(t)
+	for attemptCount := 1; check(f); attemptCount++ {
+		require.Less(t, attemptCount, maxAttemptCount, "each takeover found a stored snapshot, expected one without")
+		f = addDirectory(t, f.cluster)
 	}
-	h.requireContent("data", "other")
+}
+
+func TestWriterDoesNotContinueOnARevisionOfAnotherHost(t *testing.T) {
+	checkUnstoredView(t, func(f *fixture) (wasStored bool) {
+		h := f.addMovingHost()
+		unlock := h.editUnderLock(0)
+		unlock()
+		h.writeFile("data", "other")
+		h.moveToNextGateway()
+		content, err := h.data.ReadBytes(t.Context(), 0, 100)
+		if err == nil {
+			require.Equal(t, "1000", string(content))
+		} else {
+			requireStatus(t, nfsv4.NFS4ERR_IO, err)
+			requireStatus(t, nfsv4.NFS4ERR_IO, h.data.WriteBytes(t.Context(), []byte("2"), 3))
+		}
+		h.requireContent("data", "other")
+		return err == nil
+	})
 }
 
 func TestWriterContinuesAfterTheCloseOfAnotherWriterOfItsView(t *testing.T) {

@@ -96,8 +96,9 @@ func TestLockHolderContinuesAfterItsOwnEdits(t *testing.T) {
 	f.requireContent("records", "bbba")
 }
 
-func TestChangedFileContinuesOnlyUnderALock(t *testing.T) {
-	f := newFixture(t)
+func TestChangedFileContinuesOnlyUnderALock(t *testing.T) { checkUnstoredView(t, checkChangedFile) }
+
+func checkChangedFile(f *fixture) (wasStored bool) {
 	f.writeFile("records", "aaaa")
 	idle := f.mountHost(0)
 	idle.runSource(`
@@ -113,15 +114,16 @@ func TestChangedFileContinuesOnlyUnderALock(t *testing.T) {
 		idle.runSource(`get_errno(os.close, records)`)
 		f.waitForConflictCopy("caaa")
 		f.requireContent("records", "bb")
-		return
+		return true
 	}
-	require.Equal(t, "EIO", result)
+	require.Equal(f, "EIO", result)
 	idle.runSource(`
 		fcntl.lockf(records, fcntl.LOCK_EX)
 		assert_equal(os.pread(records, 4, 0), b"bb")
 		os.pwrite(records, b"d", 0)
 		fcntl.lockf(records, fcntl.LOCK_UN)`)
 	f.requireContent("records", "db")
+	return false
 }
 
 func TestTakeoverFinishesAnInterruptedCloseAndFencesTheEarlierGateway(t *testing.T) {

@@ -217,7 +217,7 @@ func (b *modelBucket) Upload(_ context.Context, upload *content.Upload) (model.O
 		metadata = b.world.permissions.buildMetadata(upload)
 	}
 	object, err := b.writeConditionally("PUT", upload.Key, upload.Condition, token, etag, metadata, startCount)
-	if err == nil {
+	if err == nil && !b.world.forgetsVersions {
 		b.answeredUploads = append(b.answeredUploads, object)
 	}
 	return object, err

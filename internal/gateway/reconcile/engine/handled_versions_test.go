@@ -11,7 +11,7 @@ import (
 // recordHandledVersions is engine.Engine.RecordHandled. The result outlasts each term, which drops the most events.
 func (w *world) recordHandledVersions(key string, versions ...model.VersionID) {
 	for _, version := range versions {
-		if version != bucket.NullVersion {
+		if version != bucket.NullVersion && !w.forgetsVersions {
 			w.handledVersions = append(w.handledVersions, model.ObjectRef{Key: key, Version: version})
 		}
 	}

@@ -193,6 +193,17 @@ func TestRandomSchedulesWithMultipartExportsKeepPromises(t *testing.T) {
 }
 
 func checkRandomSchedules(t *testing.T, generate func(*rand.Rand) scenario) {
+	checkSeeds(t, generate)
+	t.Run("forgetsVersions", func(t *testing.T) {
+		checkSeeds(t, func(random *rand.Rand) scenario {
+			s := generate(random)
+			s.forgetsVersions = true
+			return s
+		})
+	})
+}
+
+func checkSeeds(t *testing.T, generate func(*rand.Rand) scenario) {
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
@@ -320,11 +331,13 @@ func checkAllSchedules(t *testing.T, makeScenario func(program []operation) scen
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, program := range programs {
 		for _, usersFirst := range []bool{false, true} {
-			group.Go(func() error {
-				s := makeScenario(program)
-				s.usersFirst = usersFirst
-				return exploreSchedules(s, nil, &scheduleCount)
-			})
+			for _, forgetsVersions := range []bool{false, true} {
+				group.Go(func() error {
+					s := makeScenario(program)
+					s.usersFirst, s.forgetsVersions = usersFirst, forgetsVersions
+					return exploreSchedules(s, nil, &scheduleCount)
+				})
+			}
 		}
 	}
 	require.NoError(t, group.Wait())

@@ -132,6 +132,8 @@ type settings struct {
 	// trustsEvents imports new keys from their events, as a gateway does beyond its eager import rate.
 	trustsEvents bool
 	raceWindow   engine.RaceWindow
+	// forgetsVersions makes each gateway lack the versions that it has written or imported, as after a restart.
+	forgetsVersions bool
 	// exportsInParts makes the export of each file a multipart upload.
 	exportsInParts bool
 	// hasPermissions makes objects state permissions, and keys inherit them. See permissions_test.go.
