@@ -250,3 +250,30 @@ func TestListingOfAnEvictedDirectoryHealsALostEventBelowARenamedOne(t *testing.T
 		f.WaitForOutput(f.Hosts[0], "find claims -name "+name+".pdf", key)
 	}
 }
+
+// The host has not listed the new subdirectory, and the scan omits it, so only the check of its parent finds the key.
+func TestListingHealsALostEventInAnEvictedSubdirectoryThatAppearsAfterIt(t *testing.T) {
+	f := startEvictingCluster(t, 1)
+	createClaims(f)
+	gateway := f.Cluster.Gateways[0]
+	gateway.Args = append(gateway.Args, "--scan-rate=1") // A scan could find the subdirectory before its eviction.
+	evictState(f)
+	f.WaitForMeasuredFeed()
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	f.PutObject("claims/new/lost.pdf", "body")
+	f.SetStoreFaults(control.Faults{})
+	f.Hosts[0].RunScript("ls claims")
+	f.PutObject("claims/new/announced.pdf", "body")
+	for index := range 30 { // These rows exceed the limit of each shard.
+		f.PutObject(fmt.Sprintf("claims/later%d/document", index), "body")
+	}
+	f.WaitForOutput(f.Hosts[0], "ls claims | grep -x new || true", "new")
+
+	// A lookup in the subdirectory would schedule a check of its own, so the test observes the gateway's request.
+	f.SetStoreFaults(control.Faults{Rules: []control.Rule{
+		{Action: control.Hold, Operations: []string{"ListObjectVersions"}, KeySuffix: "claims/new/"},
+	}})
+	f.WaitForHeldRequests(true)
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForOutput(f.Hosts[0], "find claims -name lost.pdf", "claims/new/lost.pdf")
+}

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -124,7 +125,7 @@ func (s *Service) checkUsedName(ctx context.Context, name usedName) error {
 	return repair.AuditKey(ctx, directory.GetKey(location.Name, model.KindFile))
 }
 
-// checkListings imports the differences of directory id, and of the subdirectories that have no key in the bucket.
+// checkListings imports the differences of directory id, and of the subdirectories that checkListing returns.
 func (s *Service) checkListings(ctx context.Context, id model.InodeID) error {
 	// The scan rate does not apply, because the listings of hosts bound these requests.
 	repair := &engine.Repair{
@@ -136,17 +137,18 @@ func (s *Service) checkListings(ctx context.Context, id model.InodeID) error {
 	}
 	directories := []model.InodeID{id}
 	for index := 0; index < min(len(directories), maxComparedDirectoryCount); index++ {
-		emptied, err := s.checkListing(ctx, directories[index], repair)
+		subdirectories, err := s.checkListing(ctx, directories[index], repair)
 		if engine.IgnoreStale(err) != nil {
 			return err
 		}
-		directories = append(directories, emptied...)
+		directories = append(directories, subdirectories...)
 	}
 	return nil
 }
 
 // checkListing imports the differences of directory id. It returns the subdirectories that have no
-// key in the bucket, which only a check of their own can remove.
+// key in the bucket, which only a check of their own can remove, and the evicted ones that can be newer than the
+// host's listing. The comparison descends only into a prefix without a directory, and the scan omits an evicted one.
 func (s *Service) checkListing(ctx context.Context, id model.InodeID, repair *engine.Repair) ([]model.InodeID, error) {
 	if err := s.ListDirectory(ctx, id, false); err != nil {
 		return nil, err
@@ -154,7 +156,13 @@ func (s *Service) checkListing(ctx context.Context, id model.InodeID, repair *en
 	if err := s.compareDirectory(ctx, id, repair); err != nil {
 		return nil, err
 	}
-	return s.engine.ListKeylessSubdirectories(ctx, id)
+	keyless, err := s.engine.ListKeylessSubdirectories(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	listingTime := time.Now().Add(-usedNameDelay - maxCheckDelay)
+	evicted, err := s.engine.ListEvictedSubdirectories(ctx, id, listingTime, maxComparedDirectoryCount)
+	return slices.Compact(slices.Sorted(slices.Values(append(keyless, evicted...)))), err
 }
 
 // FlushUsedNames makes one attempt at each queued check, in case the process ends before it has stored them. It
