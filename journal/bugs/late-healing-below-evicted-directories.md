@@ -5,6 +5,8 @@ events for 21 s. In 3 of 7 runs, on 4 cores of a machine with a load of 50 to 20
 mounts 60 s after the last fault. The objects were in the bucket. One of those runs used the earlier build 36d97cb7.
 A run with a limit of 140 s converged in 134 s.
 
+Without the fix, 3 of the first 77 of another 100 seeds failed in the same way (41032, 41034, 41112), all with that limit.
+
 ## Cause
 
 One of two further runs, which logged each check of a listing, failed for three keys in the same way:

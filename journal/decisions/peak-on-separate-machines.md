@@ -42,3 +42,14 @@ The 10-minute runs had a power loss of one gateway for 10 s at about 200 s, and 
 Smaller sets spread the lookups and saves over more documents, so fewer share a check or an export. How much of the difference that explains was not measured.
 
 **Wrong guesses.** That twice the hosts would lower the floor: it rose. That 32 sets would remove the last failures of row 4 by themselves.
+
+## The run at 4x
+
+One run of `c3c4ae0e` for 2 minutes: 56 gateways, 80 store nodes, 400 mounts on 50 hosts, and 4 million documents in 128 sets. **Answer 2: no.**
+
+All 50 generators had actions over 30 s late within 40 s. The sampled lags reached 395 s for imports and 77 s for exports. The machines were released 5 minutes after the load, before any
+generator had finished its final comparison, so there is no rate, latency or CPU per operation. The logs have 131 saves that were not in the bucket after 60 s, and 187 calls of the
+comparison that failed with `EIO`. All but one were in the intake directory. Whether those files were whole in the end is unknown.
+
+The median gateway lost 16% of its CPU to the hypervisor and the worst 48%, and `status` named slow gateways before the load began. But the median gateway was also 39% idle, and
+the intake directory, which then takes 4,200 PUTs a second and a share of the creates on one shard, had most of the events that were delivered again. Striping it over shards is the next thing to try.

@@ -2,6 +2,27 @@
 
 [docs/performance.md](../../docs/performance.md) has the current figures. These are the others, on 32 cores with 400 mounts.
 
+## With compressed tables
+
+Runs of 60 s, with the columns of the next section. The first six alternated, and so did the last six. `af914e5` ran through `--product-binary`.
+
+| Commit, load, profile | Wait, s | Within the limits | Save, `stat`, cached read p99 in ms | Gateways, mounts, store, generator in µs |
+|---|---|---|---|---|
+| `c3c4ae0e`, 0.4x | 208 | no | 561, 25.7, 28.5 | 293, 252, 155, 124 |
+| | 111 | no | 38.9, 18.2, 18.8 | 278, 229, 140, 115 |
+| | 10 | no | 42.0, 8.6, 10.4 | 280, 227, 136, 112 |
+| `af914e5`, 0.1x | 204 | no | 17.7, 14.9, 16.8 | 726, 758, 336, 152 |
+| | 9 | but for 128 violations of today's rules | 8.5, 6.8, 8.1 | 693, 637, 309, 134 |
+| | 5 | but for 145 | 8.8, 7.1, 8.2 | 684, 627, 304, 131 |
+| `7befde21`, 0.4x, `s3` | 21 | no | 61.4, 13.2, 15.6 | 284, 224, 150, 117 |
+| | 3 | yes | 21.4, 7.0, 8.5 | 277, 219, 141, 111 |
+| | 2 | yes | 15.0, 6.3, 8.0 | 271, 207, 140, 107 |
+| `7befde21`, 0.45x | 4 | no | 69.6, 11.0, 13.0 | 267, 219, 133, 110 |
+| | 2 | no | 360, 9.0, 10.6 | 260, 201, 130, 103 |
+| `7befde21`, `bench failover` at 0.4x | 2 | no failed operation; slowest action 1,614 ms | 487, 643, 311 | 247, 215, 140, 107 |
+
+The single runs of [disk-queue.md](disk-queue.md) had suggested 0.4x, and perhaps 0.45x. Repeated, neither held in three runs of three.
+
 ## With pinned and isolated hosts
 
 Runs of 60 s. *Wait* is how long the guest's CPUs waited for their host. Rows of the same load alternated, and those of 0.4x with `af914e5`, which ran through `--product-binary`.

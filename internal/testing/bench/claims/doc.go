@@ -6,7 +6,7 @@
 //
 // The limits in docs/benchmarks.md decide within_limits. Of the other figures:
 //
-//   - read covers every read, cached or not. cache_hit_rate is 1 less the gateways' GETs for each read or edit.
+//   - read covers every read, cached or not. cache_hit_rate is the share that did not wait for the bucket.
 //   - network_floor is the latency of one, two and three bare TCP round trips to the gateways' machines during the
 //     load.
 //   - start_delay is the part of a stat's latency that passed before the generator made the call.
