@@ -45,7 +45,7 @@ func TestRecoveryKeepsTheLosersOfPendingRaces(t *testing.T) {
 	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
 	require.Empty(t, report.Exceptions)
 	completeLate()
-	admintest.WaitForReport(f, func(conflicts []admin.Conflict) bool { return len(conflicts) >= 2 }, "conflicts", "list")
+	admintest.WaitForReport(f, func(conflicts []admin.Conflict) bool { return len(conflicts) >= 3 }, "conflicts", "list")
 	require.ElementsMatch(t, []string{"object:a/put", "object:b/early", "object:c/late", "save:b/early", "save:c/late"},
 		strings.Fields(f.RunScript(0, "cat */*")))
 	f.RequireCommand("drain")
