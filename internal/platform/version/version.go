@@ -5,7 +5,7 @@ import "sync/atomic"
 const (
 	// Cluster is the newest version of the wire protocols, the stored formats and the effects of commands that this
 	// build has. A release that changes any of them increments it.
-	Cluster = 4
+	Cluster = 5
 	// FirstRolling is the first cluster version that works beside the next one. An upgrade to it stops the cluster.
 	FirstRolling = 4
 	// Oldest is the version in which this build acts until an operator finalizes the upgrade, and the oldest that a

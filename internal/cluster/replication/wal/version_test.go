@@ -18,7 +18,7 @@ func writeLogOfVersion(t *testing.T, clusterVersion uint32) vfs.FS {
 	log.Append(nil, []byte("record"))
 	batch := log.Seal()
 	data := batch.encode()
-	require.EqualValues(t, version.Cluster, binary.LittleEndian.Uint32(data[4:]))
+	require.EqualValues(t, version.GetActive(), binary.LittleEndian.Uint32(data[4:]))
 	binary.LittleEndian.PutUint32(data[4:], clusterVersion)
 	binary.LittleEndian.PutUint32(data, crc32.Checksum(batch.buffer[4:], castagnoli))
 	require.NoError(t, batch.files.write(batch.segment, batch.offset, data))
