@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -194,7 +193,7 @@ join_processes(callers)`, host.PID()))
 	}
 }
 
-// cloneWatchdog returns a command with the arguments and the abort file of the watchdog of the process mountID.
+// cloneWatchdog returns a command with the arguments, abort file and futex of the watchdog of the process mountID.
 func cloneWatchdog(f *e2e.Fixture, mountID int) *exec.Cmd {
 	var command *exec.Cmd
 	f.WaitUntil(func() error {
@@ -206,7 +205,8 @@ func cloneWatchdog(f *e2e.Fixture, mountID int) *exec.Cmd {
 			}
 			if arguments, _ := candidate.CmdLine(); len(arguments) > 1 && arguments[1] == "--abort-killed-mount" {
 				command = exec.CommandContext(f.T.Context(), f.Cluster.Config.Binary, arguments[1:]...)
-				command.Stdout = duplicateOutput(f, candidate.PID)
+				command.Stdout = reopenDescriptor(f, candidate.PID, 1, os.O_WRONLY)
+				command.ExtraFiles = []*os.File{reopenDescriptor(f, candidate.PID, 3, os.O_RDWR)}
 				return nil
 			}
 		}
@@ -215,16 +215,15 @@ func cloneWatchdog(f *e2e.Fixture, mountID int) *exec.Cmd {
 	return command
 }
 
-func duplicateOutput(f *e2e.Fixture, processID int) *os.File {
-	output, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/1", processID), os.O_WRONLY, 0)
+func reopenDescriptor(f *e2e.Fixture, processID, descriptor, flags int) *os.File {
+	file, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", processID, descriptor), flags, 0)
 	require.NoError(f.T, err)
-	f.T.Cleanup(func() { output.Close() })
-	return output
+	f.T.Cleanup(func() { file.Close() })
+	return file
 }
 
 // After a slow exit, the watchdog can act when another mount has the directory, and usually also the connection number.
 func TestLateWatchdogAbortsNoLaterMount(t *testing.T) {
-	const deathSignal = syscall.Signal(60)
 	f := e2e.StartSmallCluster(t)
 	mount := f.Cluster.Hosts[0]
 	watchdog := cloneWatchdog(f, mount.PID())
@@ -236,22 +235,7 @@ func TestLateWatchdogAbortsNoLaterMount(t *testing.T) {
 	writer := f.StartProcess(0)
 	file := writer.StartWrite("doc", os.O_WRONLY|os.O_CREATE, "body")
 
-	require.NoError(t, watchdog.Start())
-	f.WaitUntil(func() error { // Before the Go runtime has its handlers, the signal would end the process.
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", watchdog.Process.Pid))
-		_, mask, _ := strings.Cut(string(status), "SigCgt:")
-		var caught uint64
-		if _, _ = fmt.Sscanf(mask, "%x", &caught); caught&(1<<(deathSignal-1)) == 0 {
-			return fmt.Errorf("the watchdog catches the signals %#x", caught)
-		}
-		return nil
-	})
-	go func() { // ends with the watchdog
-		for watchdog.Process.Signal(deathSignal) == nil {
-			time.Sleep(e2e.PollInterval)
-		}
-	}()
-	require.NoError(t, watchdog.Wait())
+	require.NoError(t, watchdog.Run()) // The futex shows the exit of the first mount.
 
 	require.NoError(t, file.Close())
 	writer.RequireContent("doc", "body")

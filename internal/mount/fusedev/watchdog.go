@@ -1,12 +1,10 @@
 package fusedev
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
-	"os/signal"
 	"runtime"
 	"strconv"
 	"syscall"
@@ -16,13 +14,14 @@ import (
 )
 
 // A notification, or a call on the mount's own files, can wait uninterruptibly for a request. If the mount is killed
-// meanwhile, that thread keeps the device open, so the request never fails.
+// meanwhile, that thread keeps the device open, so the request never fails. So does the last thread of a mount that is
+// killed with one of its own files open, whose close is a request.
 // Only another process can end that. See journal/bugs/killed-during-notification.md.
 
 const (
 	watchdogArgument = "--abort-killed-mount"
-	// deathSignal is a real-time signal, because operators send SIGUSR1 and SIGHUP to processes by name.
-	deathSignal = syscall.Signal(60)
+	// exitFutexDescriptor is the watchdog's descriptor of the memory of an exitFutex.
+	exitFutexDescriptor = 3
 	// exitTimeout is the time that a killed mount gets to close the device itself.
 	exitTimeout = time.Second
 )
@@ -30,6 +29,11 @@ const (
 // StartWatchdog starts a process that aborts the connection of d if this process dies and cannot exit. The
 // program must call RunWatchdogIfRequested at its start. stop ends that process.
 func (d *Device) StartWatchdog() (stop func(), err error) {
+	futexFile, err := createExitFutexFile()
+	if err != nil {
+		return func() {}, err
+	}
+	defer futexFile.Close()
 	command := exec.Command("/proc/self/exe", watchdogArgument, d.directory,
 		strconv.FormatUint(readMountID(unix.AT_FDCWD, d.directory), 10))
 	// The open file stays with this connection, whereas the kernel reuses its number.
@@ -39,18 +43,22 @@ func (d *Device) StartWatchdog() (stop func(), err error) {
 		command.Stdout = abort
 	}
 	command.Args[0], command.Dir, command.Env = "duplexfs", "/", []string{"GOMAXPROCS=1"}
+	command.ExtraFiles = []*os.File{futexFile}
 	// A signal for the mount's process group must not end its watchdog too.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: deathSignal}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, err := command.StdinPipe()
 	if err != nil {
 		return func() {}, err
 	}
 	started := make(chan error)
 	go func() { // ends with the watchdog
-		runtime.LockOSThread() // Pdeathsig follows the end of this thread, which sends no notification.
-		defer runtime.UnlockOSThread()
-		err := command.Start()
-		if started <- err; err == nil {
+		runtime.LockOSThread() // The watchdog observes the exit of this thread, which sends no request.
+		err := acquireExitFutex(int(futexFile.Fd()))
+		if err == nil {
+			err = command.Start()
+		}
+		started <- err
+		if err == nil {
 			_ = command.Wait()
 		}
 	}()
@@ -62,18 +70,13 @@ func RunWatchdogIfRequested() {
 	if len(os.Args) != 4 || os.Args[1] != watchdogArgument {
 		return
 	}
-	killed := make(chan os.Signal, 1)
-	signal.Notify(killed, deathSignal)
 	go func() { // The pipe is closed together with the device.
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		os.Exit(0)
 	}()
-	select {
-	case <-killed:
-	case <-time.After(exitTimeout): // The runtime discards a signal that precedes Notify.
-		if !isParentExiting() {
-			<-killed
-		}
+	err := awaitOwnerExit(exitFutexDescriptor)
+	if err != nil {
+		os.Exit(1)
 	}
 	time.Sleep(exitTimeout)
 	_, _ = os.Stdout.WriteString("1") // It is the abort file, or else /dev/null.
@@ -81,12 +84,6 @@ func RunWatchdogIfRequested() {
 		forceUnmount(os.Args[2], id)
 	}
 	os.Exit(0)
-}
-
-// isParentExiting reports whether the main thread of the parent process has ended, while another one remains.
-func isParentExiting() bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", os.Getppid()))
-	return bytes.Contains(status, []byte("\nState:\tZ"))
 }
 
 // forceUnmount aborts the connection of the mount on directory, if id is its readMountID. It needs root.
