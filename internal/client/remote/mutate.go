@@ -115,13 +115,14 @@ func SendMutation[Request any](ctx context.Context, c *Client, held *Lease,
 		guardDeadline, _ := getGuardDeadline(ctx)
 		deadline = min(callDeadline, getChangeDeadline(held), guardDeadline)
 	}
-	id.Deadlines = c.clocks.convertTime(deadline, shards)
 	isSequential, largeDirectory := c.mutations.beginMutation()
 	defer c.mutations.endMutation()
 	paged := c.planMutationPage(request, isSequential, largeDirectory)
 	c.releasePages(request)
 	var reply *protocol.FileReply
 	err := c.router.Route(ctx, shards[0], func(conn *rpc.Conn) (err error) {
+		// After a failover, the reading from another call's reply spares this attempt protocol.OutcomeLate.
+		id.Deadlines = c.clocks.convertTime(deadline, shards)
 		if paged != nil {
 			reply, err = mountrpc.MutateWithPage.Call(ctx, conn, &paged.request)
 		} else {
@@ -144,7 +145,6 @@ func SendMutation[Request any](ctx context.Context, c *Client, held *Lease,
 		if !slices.Contains(shards, reply.Clock.Shard) { // The file has moved there.
 			shards = append(shards, reply.Clock.Shard)
 		}
-		id.Deadlines = c.clocks.convertTime(deadline, shards)
 		return membership.ErrRepeat
 	})
 	if IsOutcomeUnknown(err) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -80,8 +79,8 @@ func (r *Router) GetLeader(shard statemachine.ShardID) NodeID { return r.leaders
 var ErrRepeat = status.Errorf(status.Unavailable, "the request did not reach its shard within the timeout")
 
 // Route runs call with a connection to the leader of shard. While call fails with
-// status.NotLeader, Unavailable or Overloaded, it tries again, on other replicas too. When ctx
-// ends first, the error has status.Unavailable and wraps the error of ctx.
+// status.NotLeader, Unavailable or Overloaded, it tries again, on other replicas too, within the shard's retryBudget.
+// When ctx ends first, the error has status.Unavailable and wraps the error of ctx.
 func (r *Router) Route(ctx context.Context, shard statemachine.ShardID, call func(*rpc.Conn) error) error {
 	if err := r.Connect(ctx); err != nil {
 		return err
@@ -91,22 +90,24 @@ func (r *Router) Route(ctx context.Context, shard statemachine.ShardID, call fun
 	}
 	node := r.GetLeader(shard)
 	var lastErr error
-	for attempt, cursor, refusalCount := 0, 0, 0; ; attempt++ {
+	for attempt, cursor, refusalCount, repeatCount := 0, 0, 0, 0; ; attempt++ {
 		conn, err := r.GetConn(ctx, node)
 		if err == nil {
 			refusalCount = 0
 			err = call(conn)
 		}
 		if errors.Is(err, ErrRepeat) && ctx.Err() == nil {
+			r.recordAnswer(shard, node, attempt)
+			_ = clock.Sleep(ctx, getBackoff(repeatCount))
+			repeatCount++
+			lastErr = err
 			continue
 		}
 		if status.Is(err, status.Internal) && ctx.Err() != nil {
 			return newTimeoutError(ctx.Err(), lastErr)
 		}
 		if conn != nil && !isRetryable(err) {
-			if attempt > 0 {
-				r.leaders[shard].Store(node)
-			}
+			r.recordAnswer(shard, node, attempt)
 			return err
 		}
 		holders := r.Topology().Shards[shard].ListHolders()
@@ -132,9 +133,22 @@ func (r *Router) Route(ctx context.Context, shard statemachine.ShardID, call fun
 			r.requestRefresh()
 		}
 		retryCounter.Inc()
-		if err := r.waitForRetry(ctx, attempt, lastErr); err != nil {
+		if attempt-repeatCount < freeRetryCount {
+			_ = clock.Sleep(ctx, getBackoff(attempt-repeatCount))
+		} else if r.getRetryBudget(shard).awaitRetry(ctx, getBackoff(attempt)) {
+			node = r.GetLeader(shard)
+		}
+		if err := r.checkRetry(ctx, lastErr); err != nil {
 			return err
 		}
+	}
+}
+
+// recordAnswer follows an answer of node, as the leader of shard, to attempt, which counts from 0.
+func (r *Router) recordAnswer(shard statemachine.ShardID, node NodeID, attempt int) {
+	if attempt > 0 {
+		r.leaders[shard].Store(node)
+		r.getRetryBudget(shard).recordAnswer()
 	}
 }
 
@@ -143,14 +157,10 @@ func isRetryable(err error) bool {
 	return code == status.NotLeader || code == status.Unavailable || code == status.Overloaded
 }
 
-// waitForRetry sleeps with exponential backoff. It fails if ctx has ended or r is closed.
-func (r *Router) waitForRetry(ctx context.Context, attempt int, lastErr error) error {
+// checkRetry fails if ctx has ended or r is closed.
+func (r *Router) checkRetry(ctx context.Context, lastErr error) error {
 	if r.ctx.Err() != nil {
 		return newTimeoutError(r.ctx.Err(), lastErr)
-	}
-	if attempt >= immediateRetryCount {
-		delay := min(time.Millisecond<<min(attempt-immediateRetryCount, 10), maxRetryDelay)
-		_ = clock.Sleep(ctx, delay/2+rand.N(delay))
 	}
 	if ctx.Err() != nil {
 		return newTimeoutError(ctx.Err(), lastErr)

@@ -55,6 +55,7 @@ type routerState struct {
 	recentConns   [2][recentConnCount]atomic.Pointer[rpc.Conn]
 	announcements sync.Map // NodeID to announcement
 	isRefreshing  atomic.Bool
+	retryBudgets  [MaxShardCount + 1]atomic.Pointer[retryBudget]
 
 	mutex   sync.Mutex
 	changed chan struct{}
@@ -141,7 +142,8 @@ func (r *Router) Connect(ctx context.Context) error {
 		if previousErr = err; !isRetryable(err) {
 			return err
 		}
-		if err := r.waitForRetry(ctx, attempt, err); err != nil {
+		_ = clock.Sleep(ctx, getBackoff(attempt))
+		if err := r.checkRetry(ctx, err); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -54,7 +55,10 @@ const (
 	maxWaiterCount = 1 << 14
 )
 
-var errQueueFull = status.Errorf(status.Overloaded, "the gateway has %d calls waiting for CPU", maxWaiterCount)
+var (
+	errQueueFull = status.Errorf(status.Overloaded, "the gateway has %d calls waiting for CPU", maxWaiterCount)
+	errAborted   = status.Errorf(status.Unavailable, "the call was aborted while it waited for CPU")
+)
 
 // Gate keeps the run queue of the process short, by delaying new work. Go's scheduler has no priorities, so this is
 // what reserves CPU for everything that passes no Gate: Raft, leases, and the work that is already in progress.
@@ -130,8 +134,19 @@ func (g *Gate) GetOverloadWait() time.Duration {
 // AwaitTurn returns nil once work with an estimated CPU time of cost may start. The flows of a class, such as hosts,
 // get equal shares. It fails with status.Overloaded if too many wait, or with the error of ctx.
 func (g *Gate) AwaitTurn(ctx context.Context, class Class, flowName string, cost time.Duration) error {
+	return g.AwaitAbortableTurn(ctx, nil, class, flowName, cost)
+}
+
+// AwaitAbortableTurn is AwaitTurn, but also fails with status.Unavailable when abort is closed. Work that fails
+// leaves the queue at once, and uses neither the budget nor the share of its flow.
+func (g *Gate) AwaitAbortableTurn(
+	ctx context.Context, abort <-chan struct{}, class Class, flowName string, cost time.Duration,
+) error {
 	if g.IsOpen() {
 		return nil
+	}
+	if err := ctx.Err(); err != nil {
+		return err
 	}
 	queued, err := g.queueWork(class, flowName, cost)
 	if queued == nil {
@@ -139,13 +154,14 @@ func (g *Gate) AwaitTurn(ctx context.Context, class Class, flowName string, cost
 	}
 	select {
 	case <-queued.admitted:
-		return nil
-	case <-ctx.Done():
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		queued.isCancelled = true
 		return ctx.Err()
+	case <-ctx.Done():
+	case <-abort:
 	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.classes[class].removeWaiter(queued)
+	return cmp.Or(ctx.Err(), errAborted)
 }
 
 // queueWork returns nil if the work need not wait, or may not.
@@ -230,9 +246,6 @@ func (g *Gate) admitWaiters() {
 		}
 		queue := &g.classes[class]
 		next := queue.popWaiter()
-		if next.isCancelled {
-			continue
-		}
 		g.virtualTime = queue.startTag
 		queue.startTag += next.cost / classWeights[class]
 		g.credit -= next.cost
@@ -247,7 +260,7 @@ func (g *Gate) admitWaiters() {
 func (g *Gate) selectClass() (selected Class, exists bool) {
 	for class := range classCount {
 		queue := &g.classes[class]
-		if class == ClassFeed && len(g.classes[ClassImport].waiters) >= maxWaitingImportCount {
+		if class == ClassFeed && g.classes[ClassImport].waiterCount >= maxWaitingImportCount {
 			queue.startTag = max(queue.startTag, g.virtualTime) // It saves no share for later.
 			continue
 		}

@@ -131,6 +131,28 @@ func TestCancelledWorkUsesNoBudget(t *testing.T) {
 	require.Equal(t, minBudget, g.credit)
 }
 
+func TestAbortedWorkLeavesTheQueue(t *testing.T) {
+	g, abort := newExhaustedGate(), make(chan struct{})
+	close(abort)
+	for range maxWaiterCount + 1 {
+		require.ErrorIs(t, g.AwaitAbortableTurn(t.Context(), abort, ClassHost, "h1", time.Hour), errAborted)
+	}
+	g.finishPass(lateDelay)
+	require.Equal(t, minBudget, g.credit)
+}
+
+func TestHostKeepsItsShareAfterItsCallsHaveExpired(t *testing.T) {
+	g, abort := newExhaustedGate(), make(chan struct{})
+	close(abort)
+	others := queueWaiters(t, g, ClassHost, "other", testCost, 1000)
+	for range 1000 {
+		require.Error(t, g.AwaitAbortableTurn(t.Context(), abort, ClassHost, "h1", testCost))
+	}
+	calls := queueWaiters(t, g, ClassHost, "h1", testCost, 1000)
+	finishPasses(g, lateDelay, 20)
+	require.Equal(t, []int{100, 100}, []int{countAdmitted(others), countAdmitted(calls)})
+}
+
 func TestOnlyLongWaitsOfManyCallsAreAnOverload(t *testing.T) {
 	meter, now := &WaitMeter{}, 100*waitWindowLength
 	meter.RecordWait(time.Second, now)

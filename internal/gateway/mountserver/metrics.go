@@ -52,7 +52,7 @@ func handleTransfer[Request, Response any](s *Server, method rpc.Method[Request,
 	serve func(context.Context, *rpc.Conn, *Request) (*Response, error)) {
 	duration := callSeconds.WithLabelValues(method.Name)
 	measure := func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
-		err := s.awaitAdmission(ctx, conn, method.ID, request)
+		err := s.awaitAdmission(ctx, nil, conn, method.ID, request)
 		if err != nil {
 			return nil, err
 		}

@@ -60,7 +60,7 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 		return nil, err
 	}
 	// Other hosts can be waiting for the save of a lock holder.
-	if save, isSave := m.command.(*namespace.SaveCommand); m.admission != admitAlways &&
+	if save, isSave := m.command.(*namespace.SaveCommand); m.admission != admitAlways && !c.isRepetition &&
 		(!isSave || !save.Request.Locked) {
 		defer c.throttle.EndMutation(c.identity.Name)
 		if err := c.throttle.BeginMutation(ctx, c.identity.Name); err != nil {
@@ -99,6 +99,9 @@ func (c *call) runMutation(ctx context.Context, m *mutation) (*protocol.FileRepl
 			// the result of an earlier call
 			origin.Attempt = result.NextAttempt
 		case result.Code == status.OK:
+			if result.Reply.Outcome == protocol.OutcomeLate {
+				c.lateMutations.keepAdmission(&id)
+			}
 			c.auditChange(m.command, result)
 			return &result.Reply, nil
 		default:
@@ -133,11 +136,11 @@ func (c *call) admitMutation(ctx context.Context, m *mutation, id model.RequestI
 	if count := len(id.Deadlines); count > c.Node.ShardCount() {
 		return status.Errorf(status.InvalidArgument, "the request has %d deadlines for %d shards", count, c.Node.ShardCount())
 	}
-	switch m.admission {
-	case admitWithExport:
+	switch {
+	case m.admission == admitWithExport && !c.isRepetition:
 		_, _, location := m.command.GetHeader()
 		return c.Syncer.AdmitExport(ctx, c.term.leader.Shard, location.Directory, m.fileSize)
-	case admitWithBucket:
+	case m.admission != admitAlways:
 		return c.Syncer.Admit(ctx, c.term.leader.Shard)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package mountserver
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -22,8 +23,11 @@ const (
 	byteCost = time.Nanosecond
 )
 
-// awaitAdmission delays a new call of a host while the gateway is short of CPU.
-func (s *Server) awaitAdmission(ctx context.Context, conn *rpc.Conn, method rpc.MethodID, request any) error {
+// awaitAdmission delays a new call of a host while the gateway is short of CPU. It fails when termEnd, which may be
+// nil, is closed.
+func (s *Server) awaitAdmission(
+	ctx context.Context, termEnd <-chan struct{}, conn *rpc.Conn, method rpc.MethodID, request any,
+) error {
 	// A waiter that had not reached AwaitLock when its turn came would delay all that follow it.
 	if s.Gate.IsOpen() || conn.Identity().Role == pki.RoleNode || method == mountrpc.AwaitLock.ID {
 		return nil
@@ -32,7 +36,23 @@ func (s *Server) awaitAdmission(ctx context.Context, conn *rpc.Conn, method rpc.
 	if cost == 0 {
 		return nil
 	}
-	return s.Gate.AwaitTurn(ctx, class, conn.Identity().Name, cost)
+	return s.Gate.AwaitAbortableTurn(ctx, termEnd, class, conn.Identity().Name, cost)
+}
+
+// admitAtLeader returns the term that serves c once the Gate has admitted request. A call for a shard that this node
+// does not lead, or ceases to lead, uses none of the Gate's budget, and learns so at once.
+func (c *call) admitAtLeader(ctx context.Context, method rpc.MethodID, request protocol.Routed) (*term, error) {
+	term, err := c.getServingTerm(request.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	c.isRepetition = c.lateMutations.takeAdmission(request)
+	if c.isRepetition || c.Gate.IsOpen() {
+		return term, nil
+	}
+	waitErr := c.awaitAdmission(ctx, term.leader.Context().Done(), c.conn, method, request)
+	term, err = c.getServingTerm(request.GetShard())
+	return term, cmp.Or(err, waitErr)
 }
 
 // classifyRequest returns a cost of 0 for a call that must never wait, such as one that keeps or ends a lease.

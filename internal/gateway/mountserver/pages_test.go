@@ -35,6 +35,8 @@ type fakeSyncer struct {
 	isStale   atomic.Bool
 	usedNames sync.Map
 	checkName atomic.Pointer[func(context.Context) error]
+	// admissionCount counts the calls of AdmitExport.
+	admissionCount atomic.Int64
 }
 
 func (s *fakeSyncer) CheckName(ctx context.Context, _ model.Location) error {
@@ -46,7 +48,8 @@ func (s *fakeSyncer) CheckName(ctx context.Context, _ model.Location) error {
 
 func (*fakeSyncer) RefreshPrefix(context.Context, model.InodeID) error { return nil }
 func (*fakeSyncer) Admit(context.Context, statemachine.ShardID) error  { return nil }
-func (*fakeSyncer) AdmitExport(context.Context, statemachine.ShardID, model.InodeID, uint64) error {
+func (s *fakeSyncer) AdmitExport(context.Context, statemachine.ShardID, model.InodeID, uint64) error {
+	s.admissionCount.Add(1)
 	return nil
 }
 func (*fakeSyncer) CheckDirectoryRemoval(context.Context, model.InodeID) error          { return nil }

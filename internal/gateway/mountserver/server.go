@@ -68,11 +68,12 @@ type Config struct {
 // Server answers mounts.
 type Server struct {
 	Config
-	terms       shard.TermRegistry[term]
-	earlyChecks earlyCheckTable
-	streaks     streakTable
-	loneHost    loneHostDetector
-	throttle    *load.Throttle
+	terms         shard.TermRegistry[term]
+	earlyChecks   earlyCheckTable
+	streaks       streakTable
+	loneHost      loneHostDetector
+	throttle      *load.Throttle
+	lateMutations lateMutationTable
 }
 
 // call is one request at the leader of its shard.
@@ -83,6 +84,8 @@ type call struct {
 	identity pki.Identity
 	// isReader means that the host is about to read the file that it looks up.
 	isReader bool
+	// isRepetition means that a late attempt of the same mutation has passed the queues.
+	isRepetition bool
 }
 
 // Register makes config.Node serve mounts once it runs.
@@ -149,18 +152,15 @@ func handleAtLeader[Request, Response any](
 	duration := callSeconds.WithLabelValues(method.Name)
 	rpc.Handle(s.Node.Mux(), method, allowedRoles,
 		func(ctx context.Context, conn *rpc.Conn, request *Request) (*Response, error) {
-			shardID := any(request).(protocol.Routed).GetShard()
-			err := s.awaitAdmission(ctx, conn, method.ID, request)
+			c := &call{Server: s, conn: conn, identity: conn.Identity()}
+			term, err := c.admitAtLeader(ctx, method.ID, any(request).(protocol.Routed))
 			if err != nil {
 				return nil, err
 			}
-			term, err := s.getServingTerm(shardID)
-			if err != nil {
-				return nil, err
-			}
+			c.term = term
 			s.recordLoad(conn.Identity(), request)
 			start := time.Now()
-			response, err := serve(&call{Server: s, term: term, conn: conn, identity: conn.Identity()}, ctx, request)
+			response, err := serve(c, ctx, request)
 			if reply, isClocked := any(response).(protocol.Clocked); isClocked && err == nil && reply.GetClock().Shard == 0 {
 				*reply.GetClock() = model.ShardTime{Shard: term.leader.Shard, Term: term.leader.Term, Uptime: int64(clock.Now())}
 			}
