@@ -119,6 +119,7 @@ func (e *execution) checkRead(side side, key string, content []byte, floor uint6
 			fmt.Errorf("%s of %s on the %s: %w", actionDefinitions[e.kind].name, key, side, err))
 	}
 	e.history.raiseFloor(e.rank, side, header)
+	e.recordAccess(access{Side: side, Header: header})
 	return header, nil
 }
 
@@ -182,12 +183,11 @@ func (e *execution) writeContent(side side, key string, header simdata.Header) (
 // acknowledgeWrite records that side has saved header in the document of the action.
 func (e *execution) acknowledgeWrite(side side, header simdata.Header) {
 	rank, floor := e.rank, e.history.getInterval(e.rank, header).start
-	e.history.documents[rank].isWritten.Store(true)
 	e.history.raiseFloor(rank, side, header)
 	e.sampleVisibility(side, func(probe *execution) error {
 		_, err := probe.checkDocument(side.getOpposite(), rank, floor)
 		return err
-	})
+	}, func() {})
 }
 
 func (e *execution) editDocument(file bench.OpenFile) error {
@@ -205,6 +205,7 @@ func (e *execution) editDocument(file bench.OpenFile) error {
 		return err
 	}
 	header := simdata.Header{Writer: e.history.writer, Sequence: previous.Sequence + 1}
+	e.history.documents[e.rank].isWritten.Store(true)
 	if e.kind == raceAction {
 		header.Writer |= racedFlag
 		content = slices.Clone(content)
@@ -212,13 +213,14 @@ func (e *execution) editDocument(file bench.OpenFile) error {
 			return err
 		}
 	}
-	if err := e.saveContent(file, bench.EditDocument(content, header), len(content)); err != nil {
+	err = e.saveContent(file, bench.EditDocument(content, header), len(content))
+	if e.kind == raceAction {
+		e.racedRanks.Store(e.rank, err == nil)
+	}
+	if err != nil || e.kind == raceAction {
 		return err
 	}
-	if e.kind == raceAction {
-		e.racedRanks.Store(e.rank, true)
-		return nil
-	}
+	e.recordAccess(access{Side: fileSide, Header: header, IsWrite: true})
 	e.history.recordEdit(e.rank, header.Sequence)
 	e.acknowledgeWrite(fileSide, header)
 	return nil
@@ -226,7 +228,9 @@ func (e *execution) editDocument(file bench.OpenFile) error {
 
 func (e *execution) overwriteDocument() error {
 	header := e.history.beginWrite()
+	e.history.documents[e.rank].isWritten.Store(true)
 	wasRetried, err := e.writeContent(objectSide, e.keys.getKey(e.rank), header)
+	e.recordAccess(access{Side: objectSide, Header: header, IsWrite: true, HasFailed: err != nil, WasRetried: wasRetried})
 	if err != nil {
 		return err
 	}
@@ -240,10 +244,14 @@ func (e *execution) overwriteDocument() error {
 func (e *execution) replaceDocument() error {
 	header, key := e.history.beginWrite(), e.keys.getKey(e.rank)
 	temporaryKey := e.makeNewKey(path.Dir(key), e.config.GeneratorIndex, uint32(header.Sequence), ".tmp")
-	if _, err := e.writeContent(fileSide, temporaryKey, header); err != nil {
-		return err
+	e.history.documents[e.rank].isWritten.Store(true)
+	_, err := e.writeContent(fileSide, temporaryKey, header)
+	if err == nil {
+		err = e.host.RenameFile(temporaryKey, key)
+		e.recordAccess(access{Side: fileSide, Header: header, IsWrite: true, HasFailed: err != nil})
 	}
-	if err := e.host.RenameFile(temporaryKey, key); err != nil {
+	if err != nil {
+		e.failedActions.addFile(newFile{directoryIndex: e.findDirectoryIndex(), number: uint32(header.Sequence)})
 		return err
 	}
 	e.history.endWrite(header)
@@ -258,10 +266,15 @@ func (e *execution) drawDirectoryIndex(intakeShare float64) uint32 {
 		return 0
 	}
 	if e.rank != noRank {
-		index, _ := slices.BinarySearch(e.directories[1:], e.keys.getDirectory(e.rank))
-		return 1 + uint32(index)
+		return e.findDirectoryIndex()
 	}
 	return 1 + uint32(e.source.Uint64()%uint64(len(e.directories)-1))
+}
+
+// findDirectoryIndex returns the claim of the action's document.
+func (e *execution) findDirectoryIndex() uint32 {
+	index, _ := slices.BinarySearch(e.directories[1:], e.keys.getDirectory(e.rank))
+	return 1 + uint32(index)
 }
 
 func (e *execution) createDocument(side side) error {
@@ -269,20 +282,15 @@ func (e *execution) createDocument(side side) error {
 	sequence := uint32(header.Sequence)
 	file := newFile{e.drawDirectoryIndex(e.config.IntakeShare), sequence, sequence, hashMount(e.host.GetRoot())}
 	if _, err := e.writeContent(side, e.getNewFileKey(file), header); err != nil {
+		e.failedActions.addFile(file)
 		return err
 	}
 	// A sampled file joins the set afterwards, so that no rename or unlink takes it meanwhile.
-	isSampled := e.sampleVisibility(side, func(probe *execution) error {
-		err := probe.checkNewFile(side.getOpposite(), probe.directories[file.directoryIndex],
+	files := &e.newFiles[side]
+	e.sampleVisibility(side, func(probe *execution) error {
+		return probe.checkNewFile(side.getOpposite(), probe.directories[file.directoryIndex],
 			probe.describeNewFile(side, file))
-		if err == nil {
-			probe.newFiles[side].addFile(file)
-		}
-		return err
-	})
-	if !isSampled {
-		e.newFiles[side].addFile(file)
-	}
+	}, func() { files.addFile(file) })
 	return nil
 }
 
@@ -297,9 +305,12 @@ func (e *execution) renameOrUnlinkFile() error {
 		err := e.host.RemoveFile(oldKey)
 		if err == nil {
 			e.unreadRemovals.recordUnlink(file, e.host.GetRoot())
+		} else {
+			e.failedActions.addFile(file)
 		}
 		return err
 	}
+	source := file
 	file.number = e.history.clock.Add(1)
 	if e.source.Uint64()%2 == 0 {
 		file.directoryIndex = e.drawDirectoryIndex(0)
@@ -307,6 +318,8 @@ func (e *execution) renameOrUnlinkFile() error {
 	err := e.host.RenameFile(oldKey, e.getNewFileKey(file))
 	if err == nil {
 		e.newFiles[fileSide].addFile(file)
+	} else {
+		e.failedActions.addRename(source, file)
 	}
 	return err
 }

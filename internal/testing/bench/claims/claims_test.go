@@ -154,7 +154,7 @@ func TestEachDirectoryAndFileIsAssignedToOneGenerator(t *testing.T) {
 		for directory, counts := range part.Counts {
 			require.False(t, isCounted[directory])
 			isCounted[directory] = true
-			total = directoryCounts{total.NewFiles + counts.NewFiles, total.ConflictCopies + counts.ConflictCopies}
+			total = directoryCounts{total.NewFiles + counts.NewFiles, total.ConflictCopies + counts.ConflictCopies, 0}
 		}
 		for _, files := range part.Files {
 			for _, file := range files {
@@ -162,7 +162,7 @@ func TestEachDirectoryAndFileIsAssignedToOneGenerator(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, directoryCounts{1000, 1}, total)
+	require.Equal(t, directoryCounts{1000, 1, 0}, total)
 	require.Len(t, numbers, 1000)
 	require.True(t, isCounted[g.keys.getDirectory(5000)])
 }

@@ -31,7 +31,7 @@ func (g *generator) checkFinalState(ctx context.Context) error {
 	deadline := time.Now().Add(g.config.ConvergenceTimeout)
 	lostKeys, logErr := g.config.Cluster.LostEventLog.ReadKeys()
 	mayLoseAnyEvent := g.losesEvents && logErr != nil // The store is on another machine.
-	checks := append(g.listFinalChecks(ctx), g.listRemovalChecks()...)
+	checks := slices.Concat(g.listFinalChecks(ctx), g.checkSharedHistory(ctx), g.listRemovalChecks(), g.listRenameChecks())
 	g.results.FinalChecks = len(checks)
 	var retries errgroup.Group
 	retries.SetLimit(maxRetriedCheckCount)
@@ -66,11 +66,11 @@ func (g *generator) listFinalChecks(ctx context.Context) (checks []finalCheck) {
 	expected := g.collectExpectations(ctx, writtenRanks)
 	for directory, expectedCounts := range expected.Counts {
 		addCheck(directory, directory+"/", func(e *execution) error {
-			counts, err := e.compareDirectory(directory)
-			if err == nil && !expected.HasProblems && counts != expectedCounts {
-				return fmt.Errorf("%s has %+v, expected %+v", directory, counts, expectedCounts)
+			counts, err := e.compareDirectory(directory, expected.OptionalFiles)
+			if err != nil || expected.IsIncomplete {
+				return err
 			}
-			return err
+			return expectedCounts.checkCounts(directory, counts)
 		})
 	}
 	checks, checksByDirectory[intakeDirectory] = checksByDirectory[intakeDirectory], nil
@@ -126,8 +126,10 @@ func (e *execution) compareDocument(rank int) error {
 	return nil
 }
 
-// compareDirectory returns an error unless both sides list the same names.
-func (e *execution) compareDirectory(directory string) (counts directoryCounts, err error) {
+// compareDirectory returns an error unless both sides list the same names. It does not count optionalFiles.
+func (e *execution) compareDirectory(
+	directory string, optionalFiles map[string]bool,
+) (counts directoryCounts, err error) {
 	names, fileErr := e.host.ListDirectory(directory)
 	objectNames, objectErr := e.objects.ListKeys(e.ctx, directory+"/")
 	if err := errors.Join(fileErr, objectErr); err != nil {
@@ -137,6 +139,9 @@ func (e *execution) compareDirectory(directory string) (counts directoryCounts, 
 		return counts, fmt.Errorf("%s: %w", directory, err)
 	}
 	for _, name := range names {
+		if optionalFiles[directory+"/"+getStem(name)] {
+			continue
+		}
 		if strings.HasPrefix(name, e.runPrefix) {
 			counts.NewFiles++
 		} else if strings.Contains(name, bench.ConflictMarker) {

@@ -44,7 +44,9 @@ type generator struct {
 	runPrefix      string
 	history        *history
 	newFiles       [2]fileSet // By the side that created them.
-	racedRanks     sync.Map
+	racedRanks     sync.Map   // The value says whether the save has succeeded.
+	failedActions  failedActions
+	accessLog      accessLog
 	editQueues     editQueues
 	unreadRemovals unreadRemovals
 

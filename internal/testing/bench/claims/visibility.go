@@ -13,9 +13,9 @@ import (
 // polling adds little load.
 const sampleInterval = 50 * time.Millisecond
 
-// sampleVisibility reports whether the write that side has just acknowledged is sampled. If so, it
-// measures in the background the time until check succeeds.
-func (e *execution) sampleVisibility(side side, check func(probe *execution) error) bool {
+// sampleVisibility measures in the background the time until check succeeds, if the write that side has just
+// acknowledged is sampled. In any case it then calls finish.
+func (e *execution) sampleVisibility(side side, check func(probe *execution) error, finish func()) {
 	g, ctx := e.generator, e.ctx
 	probe := action{offset: g.getElapsed(), random: e.source.Uint64()}
 	probe.hostIndex = int(e.source.Uint64() % uint64(len(g.hosts)))
@@ -23,9 +23,11 @@ func (e *execution) sampleVisibility(side side, check func(probe *execution) err
 	if int64(probe.offset) < due ||
 		!g.nextSampleOffsets[side].CompareAndSwap(due,
 			int64(probe.offset)+int64(sampleInterval)*int64(g.config.GeneratorCount)) {
-		return false
+		finish()
+		return
 	}
 	g.probes.Go(func() {
+		defer finish()
 		timeout := cmp.Or(g.config.SampleTimeout, g.config.ConvergenceTimeout)
 		sleep := func(interval time.Duration) error { return g.sleepUntil(ctx, g.getElapsed()+interval) }
 		err := bench.PollUntil(time.Now().Add(timeout), sleep, func() error {
@@ -43,7 +45,6 @@ func (e *execution) sampleVisibility(side side, check func(probe *execution) err
 			g.results.Problems.AddViolation("P3", err)
 		}
 	})
-	return true
 }
 
 func (e *execution) fetchHeader(side side, key string) (simdata.Header, error) {
