@@ -16,6 +16,6 @@
 //     the number of file operations.
 //
 // An action that cannot start within 30 s counts as failed. S3 requests are retried as an SDK would, and file
-// operations are not. A failed action excuses only the names that it used. With several generators, the reads and writes
-// of all are ordered after the load, to within the clock_uncertainty that each generator logs.
+// operations are not. A failed action excuses only the names that it used. With several generators, the reads and
+// writes of all are ordered after the load, to within the clock_uncertainty that each generator logs.
 package claims

@@ -19,7 +19,7 @@ func makeTestHeader(generatorIndex int, sequence uint64) simdata.Header {
 // makeAccess returns an access of 100 ms from second on, on the clock of generator 0.
 func makeAccess(second int, header simdata.Header, isWrite bool) access {
 	start := time.Duration(second) * time.Second
-	return access{Rank: overwrittenClass, Header: header, Start: start, End: start + 100*time.Millisecond, IsWrite: isWrite}
+	return access{Rank: overwrittenClass, Header: header, Start: start, End: start + time.Second/10, IsWrite: isWrite}
 }
 
 // orderAccesses joins the accesses of two generators, whose exchange bounds the clocks only to within 100 s.
