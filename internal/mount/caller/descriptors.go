@@ -2,6 +2,7 @@ package caller
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -25,6 +26,8 @@ const (
 type descriptor struct {
 	number       int
 	inode, flags uint64
+	// hasRegisteredFiles means that it is an io_uring with a table of files, which keeps them open without descriptors.
+	hasRegisteredFiles bool
 }
 
 func (t Thread) readDescriptor(number int) (found descriptor, isOpen bool) {
@@ -33,6 +36,7 @@ func (t Thread) readDescriptor(number int) (found descriptor, isOpen bool) {
 	if inode := parseNumber(content, "ino"); inode != 0 {
 		found.inode = inode
 	}
+	found.hasRegisteredFiles = parseNumber(content, "UserFiles") > 0
 	return found, len(content) > 0
 }
 
@@ -116,16 +120,36 @@ func (t Thread) MayKeepOpen(inode uint64) bool {
 
 // MayHaveMapping reports whether the process t has mapped inode. It reads all mappings of t, and has a timeout.
 func (t Thread) MayHaveMapping(inode uint64) bool {
-	const inodeIndex = 4
-	return inspectWithTimeout(func() bool {
-		mappings, expected := string(t.findLiveThread().readFile("maps")), strconv.FormatUint(inode, 10)
-		for line := range strings.Lines(mappings) {
-			if fields := strings.Fields(line); len(fields) > inodeIndex && fields[inodeIndex] == expected {
-				return true
-			}
+	return inspectWithTimeout(func() bool { return t.mayHaveMapping(inode, 0) })
+}
+
+// mayHaveMapping is true if the mount may not inspect the process t. A device of 0 matches any.
+func (t Thread) mayHaveMapping(inode, device uint64) bool {
+	live := t.findLiveThread()
+	inodes, isInspected := live.listMappedInodes(device)
+	return slices.Contains(inodes, inode) || !isInspected && t.findLiveThread().hasMemory()
+}
+
+// listMappedInodes returns the inode of each mapping of t on device, with repetitions. A device of 0 matches any.
+func (t Thread) listMappedInodes(device uint64) (inodes []uint64, isInspected bool) {
+	const deviceIndex, inodeIndex = 3, 4
+	mappings := string(t.readFile("maps"))
+	expectedDevice := fmt.Sprintf("%02x:%02x", unix.Major(device), unix.Minor(device))
+	for line := range strings.Lines(mappings) {
+		fields := strings.Fields(line)
+		if len(fields) > inodeIndex && (device == 0 || fields[deviceIndex] == expectedDevice) {
+			inode, _ := strconv.ParseUint(fields[inodeIndex], 10, 64)
+			inodes = append(inodes, inode)
 		}
-		return mappings == "" && t.hasMemory()
-	})
+	}
+	return inodes, mappings != ""
+}
+
+// mayHaveDescription reports whether the process t can keep a file description of inode open, and so its locks: by a
+// descriptor, or by a mapping. A device of 0 matches any.
+func (t Thread) mayHaveDescription(inode, device uint64) bool {
+	// A program maps a file before it closes the descriptor, so this order cannot miss both.
+	return t.mayHaveDescriptor(inode, device) || t.mayHaveMapping(inode, device)
 }
 
 // mayHaveDescriptor is true if the mount may not inspect the process t. A device of 0 matches any.
@@ -133,7 +157,8 @@ func (t Thread) mayHaveDescriptor(inode, device uint64) bool {
 	live, isInspected := t.findLiveThread(), false
 	for found := range live.readDescriptors() {
 		isInspected = true
-		if (found.inode == inode || found.inode == unknownInode) && live.mayBeOnDevice(found.number, device) {
+		isMatch := found.inode == inode || found.inode == unknownInode
+		if found.hasRegisteredFiles || isMatch && live.mayBeOnDevice(found.number, device) {
 			return true
 		}
 	}

@@ -35,7 +35,7 @@ func (f Family) HasMember(t Thread) bool {
 	return inspectInSteps(func(finishStep func()) bool {
 		origin := f.traceLineage(t)
 		for _, root := range []Thread{f.Opener, f.Locker} {
-			if root.IsRunning() && origin.mayDescendFrom(root) && root.mayHaveDescriptor(f.Inode, f.Device) {
+			if root.IsRunning() && origin.mayDescendFrom(root) && root.mayHaveDescription(f.Inode, f.Device) {
 				return true
 			}
 		}
@@ -51,7 +51,7 @@ func (f Family) HasMember(t Thread) bool {
 			finishStep()
 			// The heir need not have forked: the opener can have left an orphan beside it.
 			isRelated := slices.Contains(origin.ancestry, heir) || origin.mayBeOrphanBeside(heir, 0)
-			return isRelated && mayDescendFromOpener(f.traceLineage(heir)) && heir.mayHaveDescriptor(f.Inode, f.Device)
+			return isRelated && mayDescendFromOpener(f.traceLineage(heir)) && heir.mayHaveDescription(f.Inode, f.Device)
 		})
 	})
 }

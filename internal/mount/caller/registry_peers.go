@@ -177,11 +177,17 @@ func listOpenHolders(holders []Family) []Family {
 					isOpen[found.inode] = live.mayBeOnDevice(found.number, holders[0].Device)
 				}
 			}
+			mappedInodes, _ := live.listMappedInodes(holders[0].Device) // The opener and the locker fail closed below.
+			for _, inode := range mappedInodes {
+				if _, isRegistered := isOpen[inode]; isRegistered {
+					isOpen[inode] = true
+				}
+			}
 		}
 	}
 	return slices.DeleteFunc(holders, func(holder Family) bool {
 		return !isOpen[holder.Inode] && !isOpen[unknownInode] &&
-			!holder.Opener.mayHaveDescriptor(holder.Inode, holder.Device) &&
-			!holder.Locker.mayHaveDescriptor(holder.Inode, holder.Device)
+			!holder.Opener.mayHaveDescription(holder.Inode, holder.Device) &&
+			!holder.Locker.mayHaveDescription(holder.Inode, holder.Device)
 	})
 }

@@ -65,11 +65,12 @@ func (d *Device) RaiseSize(node, size uint64) {
 
 // StorePages puts the whole content of an unused node in the page cache. fill produces its
 // byteCount bytes, at most MaxTransferBytes. The result is false if fill or the kernel refused.
+// It waits for locked pages.
 func (d *Device) StorePages(node uint64, byteCount int, fill func([]byte) bool) bool {
 	body := viewBytes(&fuse.NotifyStoreOut{Nodeid: node, Size: uint32(byteCount)})
 	message, content := takeNotification(fuse.NOTIFY_STORE_CACHE, body, byteCount)
 	defer message.recycle()
-	return fill(content) && d.writeNonblocking(message)
+	return fill(content) && d.sendMessage(message.bytes) == nil
 }
 
 // DropEntry frees the entry of name, and its inode if that is unused. It waits for the operations in parent.

@@ -46,6 +46,16 @@ type shownHandle struct {
 	replacementCount uint64
 	// announcement is held while the kernel is told of a change, so that a second caller waits for its end.
 	announcement sync.Mutex
+	// pageStore is held while prepareFirstRead fills the pages. No other open of the node proceeds meanwhile.
+	pageStore sync.Mutex
+}
+
+// awaitPageStore does not require server.mutex. h may be nil.
+func (h *shownHandle) awaitPageStore() {
+	if h != nil {
+		h.pageStore.Lock()
+		defer h.pageStore.Unlock()
+	}
 }
 
 func isWriting(flags uint32) bool {

@@ -122,8 +122,10 @@ func (n *node) isRunAgain(flags uint32) bool {
 func (s *server) openFile(input *fuse.OpenIn, opened *description, history openHistory) (err error) {
 	header, view := &input.InHeader, opened.node.newView()
 	isRunAgain := opened.node.isRunAgain(input.Flags) && !s.config.SharesOpens
+	shown := opened.node.shown
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
+	shown.awaitPageStore()
 
 	options := s.newOpenOptions(opened)
 	options.CheckAccess = func(attributes model.Attributes) error { return s.checkOpenAccess(input, &view, attributes) }
@@ -217,11 +219,19 @@ func (s *server) prepareFirstRead(opened *description, out *fuse.OpenOut) {
 	if out.OpenFlags != 0 || opened.isWritable() || target.useCount > 1 || size == 0 || size > maxStoredBytes {
 		return
 	}
+	shown, isExclusive := target.shown, false
 	s.mutex.Unlock()
 	isStored := s.device.StorePages(target.id, size, func(content []byte) bool {
 		byteCount, _ := opened.file.PeekAt(content, 0) // The first read reports any error.
-		return byteCount == size
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		// An open that has joined meanwhile can have locked a page, or have stored newer bytes to it.
+		isExclusive = byteCount == size && target.useCount == 1 && !shown.isWritable && shown.pageStore.TryLock()
+		return isExclusive
 	})
+	if isExclusive {
+		shown.pageStore.Unlock()
+	}
 	s.mutex.Lock()
 	if isStored && !target.hasChanged.Load() && !target.shown.isWritable {
 		target.pages.isCached, out.OpenFlags = true, fuse.FOPEN_KEEP_CACHE

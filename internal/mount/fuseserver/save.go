@@ -43,7 +43,10 @@ func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	}
 	opened.recordClose(thread, closer.Actor)
 	return s.convertError(opened.file.Flush(closer, session.FlushOptions{
-		MayStayOpen:      func() bool { return thread.MayKeepOpen(opened.node.number) },
+		MayStayOpen: func() bool { // The mapping of an empty file takes no store.
+			number := opened.node.number
+			return thread.MayKeepOpen(number) || opened.file.GetStat().Size > 0 && thread.MayHaveMapping(number)
+		},
 		CanReceiveResult: func() bool { return !thread.IsExiting() },
 	}))
 }
