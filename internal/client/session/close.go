@@ -244,6 +244,9 @@ func (h *openHandle) saveLastChanges(ctx context.Context) error {
 		return err
 	}
 	discardErr := h.discardDraft(ctx, h.HasWrites() && !h.isLocal())
+	if discardErr == nil && err != nil && (h.HasWrites() || h.hasLostChanges()) { // Abandon would publish the resize.
+		discardErr = h.withdrawResize(ctx)
+	}
 	if discardErr != nil || err == nil || errors.Is(err, handle.ErrEditLost) {
 		return cmp.Or(discardErr, err)
 	}

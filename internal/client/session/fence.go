@@ -230,6 +230,7 @@ func (h *openHandle) fail(cause error) {
 		h.Fail(cause)
 		h.dropSegment()
 		delete(h.session.dirty, h)
+		h.recordFailure()
 		h.notifyChange()
 	}
 }

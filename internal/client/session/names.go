@@ -342,7 +342,7 @@ func (s *Session) saveBeforeRename(ctx context.Context, caller Caller, file *ino
 			err = cmp.Or(err, h.save(ctx, &saveOptions{caller: caller}))
 		}
 	}
-	return err
+	return cmp.Or(err, s.checkLostChangesBeforeRename(caller, file))
 }
 
 // transferStaleRead precedes a rename or a link of location, whose file has stat or is unknown.

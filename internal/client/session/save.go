@@ -62,12 +62,14 @@ type saveState struct {
 	lastSequence uint64
 	// postponedRelatives lists the actors whose handles have yet to follow an implicit save.
 	postponedRelatives []ActorID
-	// hasDraft and hasProvisional say what a gateway has from a save in stageMode or provisionalMode.
+	// hasDraft and hasProvisional say what a gateway can have from a save in stageMode or provisionalMode.
 	hasDraft, hasProvisional bool
 	hasRetainedCopy          bool
 	// needsExport means, under strict consistency, that a save is not known to be in the bucket.
 	needsExport  bool
 	closeFailure closeFailure
+	// failureSequence orders the failure of the handle among the opens of the host.
+	failureSequence uint64
 	// closeCount counts the closes that continue in the background.
 	closeCount int
 }
@@ -151,7 +153,8 @@ func (f *File) Sync(caller Caller) error {
 		}
 		err = cmp.Or(err, stageErr)
 	}
-	err, f.siblingFailure = cmp.Or(err, f.siblingFailure), nil
+	lostErr := h.inode.checkLostChanges(func(lost *openHandle) bool { return !hadChanges || !h.isRestartAfter(lost) })
+	err, f.siblingFailure = cmp.Or(err, lostErr, f.siblingFailure), nil
 	return h.finishCall(caller, err)
 }
 
@@ -224,7 +227,11 @@ func (h *openHandle) saveInTurn(ctx context.Context, options *saveOptions) error
 	}
 	h.checkKills(options)
 	h.changeContent(h.DropOvertakenTruncation)
-	err := cmp.Or(h.withdrawTruncation(ctx), h.Failure())
+	var err error
+	if h.IsUnfinished() && !h.HasWrites() { // A save of written bytes withdraws the resize too.
+		err = h.withdrawResize(ctx)
+	}
+	err = cmp.Or(err, h.Failure())
 	if err == nil {
 		err = h.submitDraft(ctx, options)
 	}
@@ -267,18 +274,6 @@ func (h *openHandle) hasOtherUsers() bool {
 func (s *Session) isKilled(caller Caller) (isKilled bool) {
 	s.runUnlocked(func() { isKilled = s.frontEnd.IsKilled(caller) })
 	return isKilled
-}
-
-// withdrawTruncation keeps the end of the lease from publishing what a killed writer has truncated. A save of written
-// bytes has that effect too. It requires the turn.
-func (h *openHandle) withdrawTruncation(ctx context.Context) error {
-	if !h.IsUnfinished() || h.HasWrites() || !h.saving.hasProvisional {
-		return nil
-	}
-	request := &protocol.SaveRequest{File: h.getTarget(), Base: h.Base().Stat.Revision, Withdraw: true}
-	err := h.session.sendControl(ctx, h.lease.GetActive(), request)
-	h.saving.hasProvisional = err != nil
-	return err
 }
 
 // sendControl sends a request that carries no changes.
@@ -366,6 +361,7 @@ func (h *openHandle) sendSave(ctx context.Context, request *protocol.SaveRequest
 		return err
 	}
 	h.saving.pending = pending
+	h.saving.hasProvisional = h.saving.hasProvisional || request.Provisional
 	err = h.sendPendingSave(ctx)
 	if pending.lease.CanRetry(err) {
 		return errLeaseReplaced
@@ -410,7 +406,6 @@ func (h *openHandle) recordSaveReply(ctx context.Context, pending *pendingSave, 
 	switch {
 	case h.State() != handle.Saving:
 	case request.Stage || request.Provisional:
-		state.hasProvisional = state.hasProvisional || request.Provisional
 		h.FinishStage()
 	case reply.Outcome == protocol.OutcomeUnlinked:
 		// A truncation alone is also discarded if another host has removed the file.

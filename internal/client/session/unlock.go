@@ -106,10 +106,8 @@ func (h *openHandle) mayHaveUnsavedChanges() bool {
 		h.hasLostChanges()
 }
 
-func (h *openHandle) hasLostChanges() bool { return h.Failure() != nil && h.authors.firstSequence != 0 }
-
-// saveDrafts fails at once if an outcome is unknown, and otherwise tries each. If the last has applied unlock, which
-// may be nil, it sets isUnlocked in r.save.
+// saveDrafts fails at once if an outcome is unknown, or if unlock is nil. Otherwise it settles each draft. If the last
+// has applied unlock, it sets isUnlocked in r.save.
 func (r *lockRelease) saveDrafts(ctx context.Context, unlock *protocol.LockRequest) error {
 	r.handle.FinishEmptyRewrite()
 	for h := range r.session.emptied {
@@ -133,9 +131,14 @@ func (r *lockRelease) saveDrafts(ctx context.Context, unlock *protocol.LockReque
 			return err
 		}
 		hasOwnResult := len(h.files) == 0 && errors.Is(err, handle.ErrEditLost) // It lost at its own last close.
-		if !draft.isForeign && !wasInformed && !hasOwnResult {
-			r.saveErr = cmp.Or(r.saveErr, err)
+		if err == nil || draft.isForeign || wasInformed || hasOwnResult {
+			continue
 		}
+		r.saveErr = cmp.Or(r.saveErr, err)
+		if unlock == nil { // A downgrade that fails keeps its lock.
+			break
+		}
+		r.refuseDraft(err)
 	}
 	return r.saveErr
 }
