@@ -107,8 +107,9 @@ func (r *MutationWithPage) GetMutation() Routed {
 // UsedNames lists the lookups that a host has answered from pages. A location without a name is a listing.
 type UsedNames struct {
 	Locations []model.Location
-	// IsOverdue means that a gateway can have lost the checks of Locations, so that they must not wait again.
+	// IsOverdue means that a gateway can have lost the checks of Locations, which are then due after Delay.
 	IsOverdue bool
+	Delay     time.Duration
 }
 
 func (r *PageRequest) GetShard() statemachine.ShardID { return r.Shard }

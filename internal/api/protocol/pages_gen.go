@@ -708,8 +708,8 @@ func (z *ReadLease) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UsedNames) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Locations)))
 	for za0001 := range z.Locations {
 		o, err = z.Locations[za0001].MarshalMsg(o)
@@ -719,6 +719,7 @@ func (z *UsedNames) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsOverdue)
+	o = msgp.AppendDuration(o, z.Delay)
 	return
 }
 
@@ -760,6 +761,14 @@ func (z *UsedNames) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Delay, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -778,6 +787,6 @@ func (z *UsedNames) Msgsize() (s int) {
 	for za0001 := range z.Locations {
 		s += z.Locations[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.DurationSize
 	return
 }

@@ -23,7 +23,8 @@ const (
 	checkBatchDuration  = 5 * time.Second
 	maxCheckBatchLength = 16384
 	// checkCompletionDelay is the time from the end of a batch until its gateway has run all its checks.
-	checkCompletionDelay = 43 * time.Second
+	checkCompletionDelay = checkDelay + 3*time.Second
+	checkDelay           = 40 * time.Second
 	gatewayProbeTimeout  = 3 * time.Second
 )
 
@@ -127,7 +128,8 @@ func (c *Client) confirmChecks(batch *checkBatch) {
 	batch.compactLocations()
 	// The gateway authorizes each run of one directory once.
 	slices.SortFunc(batch.locations, func(a, b model.Location) int { return cmp.Compare(a.Directory, b.Directory) })
+	dueTime := batch.lastTime - checkBatchDuration + checkDelay
 	for chunk := range slices.Chunk(batch.locations, protocol.MaxUsedNameCount) {
-		c.sendUsedNames(c.ctx, &protocol.UsedNames{Locations: chunk, IsOverdue: true})
+		c.sendUsedNames(c.ctx, &protocol.UsedNames{Locations: chunk, IsOverdue: true, Delay: dueTime - clock.Now()})
 	}
 }

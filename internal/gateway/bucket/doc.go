@@ -2,7 +2,8 @@
 // mapping of file attributes to object metadata, the capability probe, and the change feeds.
 //
 // Keys are relative to Config.Prefix. A read is retried after a transient failure. A write that can
-// create a version is sent once and has a bounded lifetime; see Condition and IsOutcomeUnknown.
+// create a version is sent once and has a bounded lifetime; see Condition and IsOutcomeUnknown. While the store
+// throttles reads or answers them slowly, they wait for a permit; see ReadPriority.
 //
 // # Answers that prove nothing
 //

@@ -32,6 +32,8 @@ const (
 	minBytesPerSecond = 1 << 20
 	maxAttemptCount   = 3
 	firstRetryDelay   = 25 * time.Millisecond
+	// maxContendedCount is the number of further attempts of a read that the store throttles while it accepts others.
+	maxContendedCount = 4
 )
 
 // endpoint sends signed requests to one service.
@@ -43,6 +45,8 @@ type endpoint struct {
 	lastContact atomic.Int64
 	transfers   [TransferKindCount]transferState
 	hedgeLimit  *rate.Limiter
+
+	readLimiters [readLimiterCount]readLimiter
 
 	failingDownloads, failingListings failingReadTable
 	// failureBalance is that of Client.TakeFailureBalance.
@@ -83,12 +87,16 @@ func (e *endpoint) send(ctx context.Context, request *request) (*response, error
 	if request.operation.createsVersion {
 		return e.sendOnce(ctx, request, writeTimeout)
 	}
-	for attempt := 0; ; attempt++ {
+	for attempt, contendedCount := 0, 0; ; {
 		timeout := retriedTimeout << attempt
 		if attempt > 0 && request.operation == listObjects {
 			timeout = slowListingTimeout
 		}
-		response, err := e.sendHedged(ctx, request, timeout)
+		response, isContended, err := e.sendLimited(ctx, request, timeout)
+		if isContended && contendedCount < maxContendedCount { // The wait for the next permit is its delay.
+			contendedCount++
+			continue
+		}
 		// see Client.Head
 		if !IsTransient(err) || attempt+1 == maxAttemptCount || request.operation == headObject && isFromProxy(err) {
 			return response, err
@@ -97,6 +105,7 @@ func (e *endpoint) send(ctx context.Context, request *request) (*response, error
 		if clock.Sleep(ctx, delay+rand.N(delay)) != nil {
 			return nil, err
 		}
+		attempt++
 	}
 }
 

@@ -134,7 +134,7 @@ func (s *Server) checkUsedNames(ctx context.Context, conn *rpc.Conn, request *pr
 		if err == nil {
 			s.recordLoad(conn.Identity(), &protocol.LookupRequest{Location: location})
 			authorized = location.Directory
-			s.noteUsedName(location, request.IsOverdue)
+			s.noteUsedName(location, request)
 		}
 		// The directory may have been removed, or moved out of the host's prefix.
 		if err != nil && !status.Is(err, status.Stale) && !status.Is(err, status.PermissionDenied) {
@@ -144,11 +144,11 @@ func (s *Server) checkUsedNames(ctx context.Context, conn *rpc.Conn, request *pr
 	return nil, nil
 }
 
-func (s *Server) noteUsedName(location model.Location, isOverdue bool) {
+func (s *Server) noteUsedName(location model.Location, report *protocol.UsedNames) {
 	switch {
 	case location.Directory == model.RootParent, location.Name != "" && !keymap.IsCanonical(location.Name):
-	case isOverdue:
-		s.Syncer.NoteOverdue(location)
+	case report.IsOverdue:
+		s.Syncer.NoteOverdue(location, report.Delay)
 	case location.Name == "":
 		s.Syncer.NoteListing(location.Directory)
 	default: // If the name was absent from a page, the check of that listing covers its prefix.

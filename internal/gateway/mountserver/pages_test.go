@@ -59,7 +59,9 @@ func (s *fakeSyncer) NeedsCheck(model.Location) bool                            
 
 func (*fakeSyncer) CheckNameLength(string, model.Kind) error { return nil }
 
-func (s *fakeSyncer) NoteOverdue(location model.Location) { s.NoteOpen(location, false) }
+func (s *fakeSyncer) NoteOverdue(location model.Location, _ time.Duration) {
+	s.NoteOpen(location, false)
+}
 
 func (s *fakeSyncer) NoteFile(location model.Location) { s.NoteOpen(location, false) }
 

@@ -53,8 +53,8 @@ type Syncer interface {
 	NoteOpen(location model.Location, isAbsent bool)
 	// NoteFile is NoteOpen for a name that is known to be no directory.
 	NoteFile(location model.Location)
-	// NoteOverdue is NoteOpen or NoteListing for a check that must not wait.
-	NoteOverdue(location model.Location)
+	// NoteOverdue is NoteOpen for a check that another process can have lost, and is due after delay.
+	NoteOverdue(location model.Location, delay time.Duration)
 	// NoteListing is NoteOpen for a directory that a host lists.
 	NoteListing(directory model.InodeID)
 	// NoteImportedListing is NoteListing for a directory whose first listing is known to be complete.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -72,6 +73,7 @@ func (s *Service) recordCheck(location model.Location, check func() error) error
 
 // checkUsedNames starts the checks that are due, up to Config.CheckRate per second.
 func (s *Service) checkUsedNames(ctx context.Context) {
+	ctx = bucket.WithReadPriority(ctx, bucket.PriorityBackground)
 	pool := workqueue.NewPool(checkConcurrency, checkConcurrency, func(name usedName) {
 		if engine.IgnoreStale(s.checkUsedName(ctx, name)) != nil {
 			s.usedNames.addName(name.location, name.state)

@@ -24,6 +24,9 @@ const (
 	maxTaskCount = 50_000
 	// maxFailingCount bounds the tasks that wait for a retry, so that they never exclude other keys.
 	maxFailingCount = 10_000
+	// maxHintVersionCount bounds the versions that a task collects for its next import. The events of further ones are
+	// not acknowledged, and so are delivered again. The same holds for those that a failed task does not keep.
+	maxHintVersionCount = 1024
 	// maxMoveCount bounds the queued and running exports of ClassMove of a shard.
 	maxMoveCount = 2 * walkMarkLimit
 	// exportTick rounds the export delay up, so that exports start in batches.
@@ -200,6 +203,10 @@ func (s *scheduler) queueHints(keys []awaitedHints, isInteractive bool) {
 			continue
 		}
 		t := s.getOrAddTask(key.Key)
+		if key.Hints.CountVersions() > 0 && t.hints.CountVersions() >= maxHintVersionCount && !isInteractive {
+			waiter.setResult(errSlowWorker)
+			continue
+		}
 		t.hints.Merge(key.Hints)
 		t.hintTime = cmp.Or(t.hintTime, clock.Now())
 		if !isInteractive && t.runningPool != nil && clock.Now()-t.startTime > hintTimeout {
@@ -499,6 +506,9 @@ func (s *scheduler) scheduleRetry(t *task, hints engine.Hints, isExport bool, er
 	f := t.failure
 	f.err, f.needsExport = err, f.needsExport || isExport
 	f.hints.Merge(hints)
+	// Half of the bound stays free, so that new events get the result of an attempt and do not count as a backlog.
+	f.hints.Created = f.hints.Created[:min(len(f.hints.Created), maxHintVersionCount/4)]
+	f.hints.Markers = f.hints.Markers[:min(len(f.hints.Markers), maxHintVersionCount/4)]
 	if f.hasTimer || s.ctx.Err() != nil {
 		return
 	}

@@ -73,6 +73,25 @@ func TestHintsCoalesceWhileTheKeyIsExported(t *testing.T) {
 	waitUntil(t, func() bool { return s.countTasks() == 0 })
 }
 
+func TestHintsOfAFailingKeyAreBoundedAndNoEventIsAcknowledged(t *testing.T) {
+	var maxVersionCount atomic.Int64
+	s := startScheduler(t, fakeWorker{importKey: func(_ string, hints engine.Hints) error {
+		maxVersionCount.Store(max(maxVersionCount.Load(), int64(hints.CountVersions())))
+		return errors.New("access denied")
+	}})
+	for round := range 4 {
+		var events []engine.KeyHints
+		for index := range 2 * maxHintVersionCount {
+			events = append(events, announceVersion("popular", model.VersionID(fmt.Sprint(round, "-", index)))...)
+		}
+		require.NotContains(t, s.submitHints(events, false, time.Minute), HintResult{})
+	}
+	require.LessOrEqual(t, maxVersionCount.Load(), int64(2*maxHintVersionCount))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	require.LessOrEqual(t, s.tasks["popular"].failure.hints.CountVersions(), maxHintVersionCount)
+}
+
 func TestFailingExportIsRetriedAndBlocksNoOtherWork(t *testing.T) {
 	var attemptCount, otherCount atomic.Int64
 	var isRepaired atomic.Bool

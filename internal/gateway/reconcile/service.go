@@ -71,7 +71,7 @@ type Service struct {
 	readAheads     workqueue.Coalescer[model.InodeID]
 	pageFills      workqueue.Coalescer[bucketsync.SummaryQuery]
 	usedNames      usedNames
-	overdueNames   usedNames
+	overdueNames   *overdueNames
 	// checkTimes holds when the last check of a name or listing began, while the feed is stale.
 	checkTimes                   *otter.Cache[model.Location, time.Duration]
 	scanLimiter, idleScanLimiter *rate.Limiter
@@ -110,6 +110,7 @@ func New(config Config, dependencies Dependencies) *Service {
 			CoveredPrefixes: otter.Must(&otter.Options[string, struct{}]{MaximumSize: 100_000}),
 		},
 		workers:         newWorkers(),
+		overdueNames:    newOverdueNames(),
 		health:          health.NewMonitor(node, dependencies.Bucket),
 		checkTimes:      otter.Must(&otter.Options[model.Location, time.Duration]{MaximumSize: 100_000}),
 		scanLimiter:     rate.NewLimiter(rate.Limit(config.ScanRate), maxScanPageCost),
@@ -169,7 +170,8 @@ func (s *Service) Run(ctx context.Context) error {
 	} {
 		group.Go(func() { run(ctx) })
 	}
-	if err := s.bucket.ConsumeFeed(ctx, s.handleEvents); err != nil && ctx.Err() == nil {
+	feedContext := bucket.WithReadPriority(ctx, bucket.PrioritySync)
+	if err := s.bucket.ConsumeFeed(feedContext, s.handleEvents); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("consume the change feed: %w", err)
 	}
 	<-ctx.Done()

@@ -75,23 +75,37 @@ func (t *term) storeUsedNames(ctx context.Context, locations []model.Location) e
 
 // resumeUsedNames queues the checks that earlier leaders have stored, and deletes them once those have had time to run.
 func (t *term) resumeUsedNames(ctx context.Context) error {
-	var position []byte
-	for {
-		query := &bucketsync.UsedNames{Position: position}
-		batch, err := bucketsync.GetNextUsedNames.Call(ctx, t.leader, t.leader.Shard, query)
+	var batches []*bucketsync.UsedNames
+	for query := (bucketsync.UsedNames{}); ; {
+		batch, err := bucketsync.GetNextUsedNames.Call(ctx, t.leader, t.leader.Shard, &query)
 		if err != nil {
 			return err
 		}
 		if len(batch.Locations) == 0 {
 			break
 		}
-		for _, location := range batch.Locations {
-			t.service.NoteOverdue(location)
-		}
-		position = batch.Position
+		batches, query.Position = append(batches, batch), batch.Position
 	}
-	if position == nil || clock.Sleep(ctx, bucketsync.UsedNamesLifetime) != nil {
+	for _, batch := range batches {
+		delay := getResumeDelay(batch.GetStoreTime(), batches[len(batches)-1].GetStoreTime(), time.Now())
+		for _, location := range batch.Locations {
+			t.service.NoteOverdue(location, delay)
+		}
+	}
+	if len(batches) == 0 || clock.Sleep(ctx, bucketsync.UsedNamesLifetime) != nil {
 		return nil
 	}
 	return t.storeUsedNames(ctx, nil)
+}
+
+// getResumeDelay returns the time from now until the checks of a batch that was stored at storeTime are due. A check
+// that was due well before lastStoreTime has run unless its gateway was late, so those are spread over usedNameDelay.
+func getResumeDelay(storeTime, lastStoreTime, now time.Time) time.Duration {
+	const margin = 5 * time.Second
+	const completedSpan = bucketsync.UsedNamesLifetime - usedNameDelay - margin
+	dueTime := storeTime.Add(usedNameDelay)
+	if age := lastStoreTime.Sub(dueTime) - margin; age > 0 {
+		return time.Duration(float64(usedNameDelay) * age.Seconds() / completedSpan.Seconds())
+	}
+	return dueTime.Sub(now)
 }

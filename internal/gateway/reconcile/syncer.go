@@ -7,6 +7,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -81,6 +82,7 @@ func (s *Service) ListDirectory(ctx context.Context, directory model.InodeID, re
 
 // ListNextPage continues the first listing of directory by one page, unless it is listed.
 func (s *Service) ListNextPage(ctx context.Context, directory model.InodeID) (isListed bool, _ error) {
+	ctx = bucket.WithReadPriority(ctx, bucket.PriorityLookup) // A host can come to wait for the call of a scan.
 	return s.listings.Do(ctx, directory, func(bool) (bool, error) { return s.engine.ListNextPage(ctx, directory) })
 }
 

@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
@@ -82,6 +83,7 @@ type term struct {
 
 func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	context.AfterFunc(ctx, s.countTerm())
+	ctx = bucket.WithReadPriority(ctx, bucket.PrioritySync)
 	t := &term{
 		service: s, leader: leader, engine: *s.engine,
 		marksPending: [...]trigger{newTrigger(), newTrigger()}, walksPending: newTrigger(), emptyChecksPending: newTrigger(),
@@ -140,10 +142,11 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	group.Go(func() { t.repeatOnTrigger(ctx, t.renameChecksPending, t.retryRenameChecks) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.resumeUsedNames) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.reclaimTombstones) })
-	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.scanDirectories) })
-	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.scanRemovedDirectories) })
+	scanContext := bucket.WithReadPriority(ctx, bucket.PriorityBackground)
+	group.Go(func() { t.repeatOnTrigger(scanContext, newTrigger(), t.scanDirectories) })
+	group.Go(func() { t.repeatOnTrigger(scanContext, newTrigger(), t.scanRemovedDirectories) })
 	if leader.Shard == model.RootDirectory.Home() {
-		group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.checkAllPermissions) })
+		group.Go(func() { t.repeatOnTrigger(scanContext, newTrigger(), t.checkAllPermissions) })
 	}
 	group.Go(t.scheduler.startDelayedExports)
 	group.Wait()

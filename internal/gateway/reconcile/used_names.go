@@ -77,13 +77,6 @@ func (s *Service) NoteFile(location model.Location) {
 	}
 }
 
-// NoteOverdue is NoteOpen for a name or a listing whose check another process has lost. It is due at once.
-func (s *Service) NoteOverdue(location model.Location) {
-	s.overdueNames.mutex.Lock()
-	defer s.overdueNames.mutex.Unlock()
-	s.overdueNames.appendName(location, nameAbsent, 0)
-}
-
 // NoteListing is NoteOpen for a directory that a host lists.
 func (s *Service) NoteListing(directory model.InodeID) {
 	s.usedNames.addName(model.Location{Directory: directory}, nameFound)
@@ -101,14 +94,6 @@ func (n *usedNames) addName(location model.Location, state nameState) {
 }
 
 func (n *usedNames) addNameLocked(location model.Location, state nameState) {
-	if n.appendName(location, state, usedNameDelay) {
-		n.addedCount++
-		unstoredNameGauge.Inc()
-	}
-}
-
-// appendName requires n.mutex.
-func (n *usedNames) appendName(location model.Location, state nameState, delay time.Duration) (isAppended bool) {
 	previous, isQueued := n.members[location]
 	switch {
 	case isQueued && previous != state && previous != listingImported:
@@ -121,10 +106,10 @@ func (n *usedNames) appendName(location model.Location, state nameState, delay t
 			n.members = map[model.Location]nameState{}
 		}
 		n.members[location] = state
-		n.queue = append(n.queue, queuedName{location, clock.Now() + delay})
-		return true
+		n.queue = append(n.queue, queuedName{location, clock.Now() + usedNameDelay})
+		n.addedCount++
+		unstoredNameGauge.Inc()
 	}
-	return false
 }
 
 // BeginWrite implements engine.UsedNames.

@@ -3,8 +3,10 @@ package reconcile
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 )
@@ -23,16 +25,47 @@ func TestFullQueueOfUsedNamesIsBoundedAndReported(t *testing.T) {
 }
 
 func TestOnlyAnOverdueNameIsDueAtOnce(t *testing.T) {
-	service, used, overdue := &Service{}, model.Location{Name: "used"}, model.Location{Name: "overdue"}
+	service := &Service{overdueNames: newOverdueNames()}
+	used, overdue := model.Location{Name: "used"}, model.Location{Name: "overdue"}
 	service.NoteOpen(used, true)
 	service.NoteOpen(used, false)
-	service.NoteOverdue(overdue)
+	service.NoteOverdue(overdue, 0)
 	name, isDue := service.takeDueName()
 	require.True(t, isDue)
 	require.Equal(t, usedName{location: overdue, state: nameAbsent}, name)
 	_, isDue = service.takeDueName()
 	require.False(t, isDue)
 	require.Equal(t, []usedName{{location: used}}, service.usedNames.listNames())
+}
+
+func TestChecksOfAnotherProcessKeepTheirDueTimesBeyondASmallBurst(t *testing.T) {
+	service := &Service{overdueNames: newOverdueNames()}
+	service.overdueNames.earlyLimiter = rate.NewLimiter(0, 3)
+	for range 2 { // Both a host and the stored queue report each name.
+		for index := range model.InodeID(100) {
+			service.NoteOverdue(model.Location{Directory: index}, usedNameDelay)
+		}
+	}
+	takeDueNames := func() (names []usedName) {
+		for name, isDue := service.takeDueName(); isDue; name, isDue = service.takeDueName() {
+			names = append(names, name)
+		}
+		return names
+	}
+	require.Len(t, takeDueNames(), 3)
+	service.NoteOverdue(model.Location{Directory: 50}, -time.Second)
+	require.Equal(t, []usedName{{model.Location{Directory: 50}, nameAbsent}}, takeDueNames())
+}
+
+func TestStoredChecksResumeAtTheirFormerRate(t *testing.T) {
+	crashTime := time.Unix(1000, 0)
+	getDelay := func(age, outage time.Duration) time.Duration {
+		return getResumeDelay(crashTime.Add(-age), crashTime, crashTime.Add(outage))
+	}
+	require.Equal(t, 29*time.Second, getDelay(10*time.Second, time.Second))
+	require.Negative(t, getDelay(42*time.Second, time.Second), "it can have been in progress")
+	require.Negative(t, getDelay(10*time.Second, time.Minute))
+	require.Equal(t, usedNameDelay, getDelay(time.Minute, time.Second), "the former leader has run it")
 }
 
 func TestOnlyAWriteThatBeginsAfterTheLastUseReplacesItsCheck(t *testing.T) {

@@ -31,10 +31,21 @@ func (h *Hints) Merge(other Hints) {
 	}
 }
 
+// CountVersions returns the number of versions and delete markers that h announces.
+func (h *Hints) CountVersions() int { return len(h.Created) + len(h.Markers) }
+
+// appendMissing takes time in proportion to the lengths of list and additions.
 func appendMissing(list, additions []model.VersionID) []model.VersionID {
+	if len(additions) == 0 || len(additions) == 1 && slices.Contains(list, additions[0]) {
+		return list
+	}
+	if len(additions) == 1 {
+		return append(list, additions[0])
+	}
+	isListed := makeVersionSet(list)
 	for _, version := range additions {
-		if !slices.Contains(list, version) {
-			list = append(list, version)
+		if !isListed[version] {
+			list, isListed[version] = append(list, version), true
 		}
 	}
 	return list

@@ -1,6 +1,7 @@
 package bucketsync
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -34,6 +35,11 @@ var (
 	// GetNextUsedNames returns the batch after the Position of its request, or one without Locations.
 	GetNextUsedNames = statemachine.NewQuery[UsedNames, UsedNames](1065, "namespace.get_next_used_names")
 )
+
+// GetStoreTime returns when the batch at Position was stored.
+func (n *UsedNames) GetStoreTime() time.Time {
+	return time.Unix(0, int64(binary.BigEndian.Uint64(n.Position)))
+}
 
 func storeUsedNames(txn *statemachine.Txn, batch *UsedNames) (*wire.Empty, error) {
 	var expiredKeys [][]byte
