@@ -99,6 +99,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	t.engine.PrefetchSuccessor = s.store.content.PrefetchSuccessor
 	t.engine.Term, t.engine.TermStart = leader.Term, clock.Now()
 	t.engine.SkippedDeletes, t.deferredEvents = engine.NewSkippedDeletes(s.bucket.GetTime()), t.newDeferredEvents()
+	t.enableDeleteBound()
 	t.engine.ApplyTransition = func(_ context.Context, transition keytable.Transition) (bool, error) {
 		var interval time.Duration
 		if t.scheduler.canPace(transition.Key) {
@@ -137,6 +138,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 		})
 	}
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.setRaceWindow) })
+	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.storeDeleteBound) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.walksPending, t.advanceWalks) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.emptyChecksPending, t.checkEmptyDirectories) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.renameChecksPending, t.retryRenameChecks) })
@@ -263,6 +265,9 @@ func (t *term) reclaimTombstones(ctx context.Context) error {
 			slog.Warn("without s3:ListBucketMultipartUploads, "+
 				"an upload that outlasts an unlink by 20 minutes gets no conflict copy", "error", err)
 		} else if err != nil {
+			return err
+		}
+		if err := t.engine.PrepareReclamation(ctx, t.leader.Shard); err != nil {
 			return err
 		}
 		for request := (keytable.Reclamation{Generation: statistics.Generation + 1}); ; {

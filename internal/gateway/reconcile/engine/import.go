@@ -84,6 +84,9 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 				e.SkippedDeletes.recordDelete(key.Name, e.Store.GetTime())
 			}
 			isCovered, err := e.checkCoverage(ctx, key.Name, &hints)
+			if err == nil && !isCovered && mayBeDeleted {
+				err = e.storeSkippedDelete(ctx, key.Name)
+			}
 			if err != nil || !isCovered {
 				return err
 			}

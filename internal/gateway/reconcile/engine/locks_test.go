@@ -99,7 +99,8 @@ func (m mount) reclaimRecords() error {
 	for shard := range listShards() {
 		generation := namespace.GetGeneration(m.simulator.States[shard])
 		_, _ = namespace.Reclaim.Call(background, m.engine.Caller, shard, &namespace.Reclamation{Generation: generation + 1})
-		if reclaimsTombstones && m.leaders[shard].engine.RenewUploadTombstones(background, shard) == nil {
+		if reclaimsTombstones && m.leaders[shard].engine.RenewUploadTombstones(background, shard) == nil &&
+			m.leaders[shard].engine.PrepareReclamation(background, shard) == nil {
 			generation = mustCall(m.world, keytable.GetStatistics.Operation, shard, &wire.Empty{}).Generation
 			_, _ = keytable.Reclaim.Call(background, m.engine.Caller, shard, &keytable.Reclamation{Generation: generation + 1})
 		}

@@ -3,10 +3,7 @@ package engine
 import (
 	"context"
 	"strings"
-	"sync/atomic"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -21,40 +18,8 @@ import (
 // other event of the key finds a record, and then asks the bucket. An earlier event of a later delete has left either
 // a tombstone or a mark in SkippedDeletes. See journal/decisions/imports-from-events.md.
 
-const (
-	// maxTrustedEventAge is half the least lifetime of a tombstone.
-	maxTrustedEventAge = 5 * time.Minute
-	// storeTimeMargin covers the error of Store.GetTime.
-	storeTimeMargin = 2 * namespace.WriteTimeResolution
-	// newKeyConcurrency bounds the lookups of directories that are not cached.
-	newKeyConcurrency = 8
-)
-
-// SkippedDeletes bounds the times of the deletes that one shard has not imported because their directories were not
-// in use. Keys with equal hashes share a bound.
-type SkippedDeletes struct{ storeTimes [4096]atomic.Int64 }
-
-// NewSkippedDeletes returns the bounds for a term that began before storeTime. Earlier leaders can have skipped
-// any key.
-func NewSkippedDeletes(storeTime time.Time) *SkippedDeletes {
-	deletes := &SkippedDeletes{}
-	for index := range deletes.storeTimes {
-		deletes.storeTimes[index].Store(storeTime.Add(storeTimeMargin).UnixNano())
-	}
-	return deletes
-}
-
-func (d *SkippedDeletes) getBound(key string) *atomic.Int64 {
-	return &d.storeTimes[xxhash.Sum64String(key)%uint64(len(d.storeTimes))]
-}
-
-// recordDelete must precede the decision to skip a delete of key, since its directory can be listed meanwhile.
-func (d *SkippedDeletes) recordDelete(key string, storeTime time.Time) {
-	bound, next := d.getBound(key), storeTime.Add(storeTimeMargin).UnixNano()
-	for current := bound.Load(); current < next && !bound.CompareAndSwap(current, next); {
-		current = bound.Load()
-	}
-}
+// newKeyConcurrency bounds the lookups of directories that are not cached.
+const newKeyConcurrency = 8
 
 // describesFile reports whether h is the event of one version of a file that ranks by its commit.
 func (h *Hints) describesFile(key string) bool {
@@ -92,9 +57,7 @@ func (e *Engine) SelectNewKeys(ctx context.Context, shard statemachine.ShardID, 
 	selected.batch.Generation, selected.batch.StoreTime = results.Generation, storeTime
 	selected.filterKeys(func(index int) bool {
 		key := &keys[selected.Indexes[index]]
-		eventTime := key.Hints.Trusted.WriteTime
-		return results.IsNew[index] && time.Duration(storeTime-eventTime) < maxTrustedEventAge &&
-			eventTime > e.SkippedDeletes.getBound(key.Key).Load()
+		return results.IsNew[index] && key.Hints.Trusted.WriteTime > e.getTrustedTime(key.Key, results.DeleteBound, storeTime)
 	})
 	return selected, nil
 }

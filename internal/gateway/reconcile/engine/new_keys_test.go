@@ -103,7 +103,7 @@ func TestRequestCountsOfImportsFromEvents(t *testing.T) {
 		"PUT a; stat a; stat a":              {"HEAD": 1, "HISTORY": 1},
 		"PUT a; DELETE a":                    {"HEAD": 1, "HISTORY": 1},
 		"PUT a; PUT a; stat a":               {"HEAD": 2, "HISTORY": 2},
-		"elect .; PUT a; wait .; PUT b":      {"HEAD": 1, "HISTORY": 1},
+		"elect .; PUT a; wait .; PUT b":      {},
 		"PUT a; MULTIPART a; wait .; list .": {"HEAD": 4, "HISTORY": 1}, // The later event names an unread version.
 	} {
 		w := newWorld(settings{trustsEvents: true})
@@ -138,8 +138,8 @@ func TestLateEventOfANoncurrentVersionCreatesNoEntry(t *testing.T) {
 		{"reclaimed tombstone", "list .; PUT d/z", "PUT", "DELETE d/a" + longTime},
 		{"upload below an old delete", "list .; PUT d/z; DELETE d/a" + longTime, "MULTIPART", "wait ."},
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			w := newWorld(settings{trustsEvents: true})
+		checkLateEvent := func(t *testing.T, lacksDeleteBound bool) {
+			w := newWorld(settings{trustsEvents: true, lacksDeleteBound: lacksDeleteBound})
 			w.runSetup(parseProgram(test.setup)...)
 			w.runObjectOperation(test.write, "d/a", "d/a")
 			lateEvents := w.events
@@ -149,6 +149,25 @@ func TestLateEventOfANoncurrentVersionCreatesNoEntry(t *testing.T) {
 			w.runUntilIdle()
 			require.NoError(t, w.violation)
 			require.NotContains(t, w.readMount(), "d/a")
-		})
+		}
+		t.Run(test.name, func(t *testing.T) { checkLateEvent(t, false) })
+		t.Run(test.name+" in cluster version 4", func(t *testing.T) { checkLateEvent(t, true) })
+	}
+}
+
+func TestEventThatWaitsThroughAnElectionOrAnOutageNeedsNoRequest(t *testing.T) {
+	for _, outage := range []string{"wait .; elect .", "elect ." + strings.Repeat("; wait .", 60)} {
+		w := newWorld(settings{trustsEvents: true})
+		w.runSetup("list .")
+		w.runObjectOperation("PUT", "a", "a")
+		lateEvents := w.events
+		w.events = nil
+		w.runUntilIdle(parseProgram(outage)...)
+		clear(w.bucket.requestCounts)
+		w.events = lateEvents
+		w.runUntilIdle()
+		require.NoError(t, w.violation)
+		require.Empty(t, w.bucket.requestCounts)
+		require.Contains(t, w.readMount(), "a")
 	}
 }

@@ -131,7 +131,9 @@ type settings struct {
 	hasUsedNames bool
 	// trustsEvents imports new keys from their events, as a gateway does beyond its eager import rate.
 	trustsEvents bool
-	raceWindow   engine.RaceWindow
+	// lacksDeleteBound selects the rules of cluster version 4 for that.
+	lacksDeleteBound bool
+	raceWindow       engine.RaceWindow
 	// forgetsVersions makes each gateway lack the versions that it has written or imported, as after a restart.
 	forgetsVersions bool
 	// exportsInParts makes the export of each file a multipart upload.
@@ -315,6 +317,13 @@ func (w *world) electLeader(shard statemachine.ShardID) {
 	next.engine.SkippedDeletes = engine.NewSkippedDeletes(w.bucket.GetTime())
 	if previous == nil {
 		next.engine.SkippedDeletes = engine.NewSkippedDeletes(w.bucket.GetTime().Add(-time.Minute))
+	}
+	if w.trustsEvents && !w.lacksDeleteBound {
+		next.engine.SkippedDeletes.EnableStorage()
+		update := &bucketsync.DeleteBoundUpdate{StoreTime: w.bucket.GetTime().Add(-time.Minute).UnixNano()}
+		mustCall(w, bucketsync.RaiseDeleteBound.Operation, shard, update)
+	}
+	if previous == nil {
 		return
 	}
 	for _, key := range slices.Sorted(maps.Keys(previous.tasks)) {

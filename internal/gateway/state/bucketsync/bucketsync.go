@@ -70,6 +70,7 @@ func Register(registry *statemachine.Registry) {
 	registerRenameChecks(registry)
 	StoreUsedNames.Handle(registry, storeUsedNames)
 	GetNextUsedNames.Handle(registry, getNextUsedNames)
+	RaiseDeleteBound.Handle(registry, raiseDeleteBound)
 	SelectNewKeys.Handle(registry, selectNewKeys)
 	ImportNewKeys.Handle(registry, importNewKeys)
 	GetUnstoredPermissions.Handle(registry, getUnstoredPermissions)

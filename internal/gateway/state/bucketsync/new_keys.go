@@ -38,6 +38,8 @@ type NewKeyBatch struct {
 type NewKeyResults struct {
 	IsNew      []bool
 	Generation uint64
+	// DeleteBound is that of the shard, or nil. Only SelectNewKeys sets it.
+	DeleteBound *DeleteBound
 }
 
 var (
@@ -66,6 +68,7 @@ func findNewName(reader kv.Reader, key *NewKey) (*namespace.Directory, model.Loc
 
 func selectNewKeys(view *statemachine.View, batch *NewKeyBatch) (*NewKeyResults, error) {
 	results := &NewKeyResults{IsNew: make([]bool, len(batch.Keys)), Generation: keytable.GetGeneration(view)}
+	results.DeleteBound = loadDeleteBound(view)
 	for index := range batch.Keys {
 		directory, _ := findNewName(view, &batch.Keys[index])
 		results.IsNew[index] = directory != nil

@@ -187,13 +187,22 @@ func (z *NewKeyBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NewKeyResults) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IsNew)))
 	for za0001 := range z.IsNew {
 		o = msgp.AppendBool(o, z.IsNew[za0001])
 	}
 	o = msgp.AppendUint64(o, z.Generation)
+	if z.DeleteBound == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.DeleteBound.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DeleteBound")
+			return
+		}
+	}
 	return
 }
 
@@ -235,6 +244,25 @@ func (z *NewKeyResults) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.DeleteBound = nil
+		} else {
+			if z.DeleteBound == nil {
+				z.DeleteBound = new(DeleteBound)
+			}
+			bts, err = z.DeleteBound.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeleteBound")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -250,5 +278,10 @@ func (z *NewKeyResults) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NewKeyResults) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.IsNew) * (msgp.BoolSize)) + msgp.Uint64Size
+	if z.DeleteBound == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.DeleteBound.Msgsize()
+	}
 	return
 }
