@@ -158,3 +158,16 @@ func TestSquashedLookupSurvivesTheEvictionOfASecondNodeOfItsDirectory(t *testing
 		time.Sleep(e2e.PollInterval)
 	}
 }
+
+func TestDescriptorCallsObeyTheChmodOfAnotherHost(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(userPrelude + `
+for index, call in enumerate((lambda: os.getxattr(descriptor, "user.note"),
+        lambda: os.setxattr(descriptor, "user.other", b"1"), lambda: os.truncate(f"/proc/self/fd/{descriptor}", 0))):
+    write_file(f"{remote}{index}", b"content")
+    os.chmod(f"{remote}{index}", 0o666)
+    descriptor = os.open(f"{local}{index}", os.O_RDONLY)
+    os.chmod(f"{remote}{index}", 0o600)
+    os.setxattr(f"{remote}{index}", "user.note", b"secret")
+    require_equal((index, call_as_user(call), read_file(f"{remote}{index}")), (index, errno.EACCES, b"content"))`)
+}

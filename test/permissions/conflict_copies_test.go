@@ -114,3 +114,23 @@ func TestConflictCopyHasThePermissionsThatAnotherHostHasSet(t *testing.T) {
 		})
 	}
 }
+
+func TestDisplacedSaveIsClosedToTheGroupThatThePutHasExcluded(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartMinimalCluster(t, "--export-delay=20s")
+	f.Hosts[0].RunScript("printf base > doc; chown 1001:2001 doc; chmod 640 doc")
+	f.RunTool("sync", f.Directory)
+	f.Hosts[0].RunScript("printf + >> doc")
+	f.PutObjectWithUserMetadata("doc", "object", map[string]string{"file-group": "2002"})
+	f.WaitForOutput(f.Hosts[0], "stat -c '%g %a' doc doc.conflict-* 2>&1 || true", "2002 640\n2001 600")
+}
+
+func TestPutThatBeatsAFIFOKeepsThePermissionsOfTheReplacedObject(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartMinimalCluster(t, "--export-delay=20s")
+	f.Hosts[0].RunScript("printf base > doc; chown 1001:2001 doc; chmod 600 doc")
+	f.RunTool("sync", f.Directory)
+	f.Hosts[0].RunScript("rm doc; mkfifo doc")
+	f.PutObject("doc", "object")
+	f.WaitForOutput(f.Hosts[0], "stat -c '%F %u %a' doc 2>&1 || true", "regular file 1001 600")
+}

@@ -40,12 +40,16 @@ func TestWiderPermissionsWaitForTheSaveOfATruncation(t *testing.T) {
 			`1002, 0, 0o640`},
 		"later chown of another host": {
 			`os.fchmod(descriptor, 0o4755); os.chown(remote + "doc", 1002, 0)`, `1002, 0, 0o755`},
+		"chmod of another host": {`os.chmod(remote + "doc", 0o644)`, `0, 0, 0o644`},
+		"symbolic modes": {
+			`subprocess.check_call(["chmod", "g+w", local + "doc"]); subprocess.check_call(["chmod", "o+r", remote + "doc"])`,
+			`0, 0, 0o664`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			e2e.UseSharedCluster(t).RunPython(truncationPrelude + variant.change + `
 require_equal(call_as_user(lambda: read_file("doc")), errno.EACCES)
 require_equal(call_as_user(lambda: read_file(os.path.relpath(remote + "doc", local))), errno.EACCES)
-require_equal(describe_file()[1:], (0, 0o640, b"secret"))
+require_equal(describe_file(), (` + variant.expected + `, b"secret"))
 os.write(descriptor, b"public")
 os.close(descriptor)
 require_equal(describe_file(), (` + variant.expected + `, b"public"))`)
@@ -89,20 +93,59 @@ func TestNarrowerModeAppliesBeforeTheSaveOfATruncation(t *testing.T) {
 	e2e.SkipUnlessRoot(t)
 	e2e.UseSharedCluster(t).RunPython(truncationPrelude + `
 os.fchmod(descriptor, 0o604)
-require_equal([describe_file(), stat.S_IMODE(os.fstat(descriptor).st_mode)], [(0, 0, 0o600, b"secret"), 0o604])
+require_equal([describe_file(), stat.S_IMODE(os.fstat(descriptor).st_mode)], [(0, 0, 0o604, b"secret"), 0o604])
+require_equal(call_as_user(lambda: read_file("doc")), errno.EACCES)
 write_file(local + "doc", b"public")
 require_equal(describe_file(), (0, 0, 0o604, b"public"))`)
 }
 
-func TestPermissionsOfAnUnpublishedTruncationNeverReachTheFile(t *testing.T) {
+func TestWaitingPermissionsApplyWhicheverSaveWins(t *testing.T) {
 	e2e.SkipUnlessRoot(t)
 	e2e.UseSharedCluster(t).RunPython(truncationPrelude + `
 os.fchown(descriptor, 1001, 1001)
 os.write(descriptor, b"loser")
 write_file(remote + "doc", b"winner")
+require_equal([describe_file(), call_as_user(lambda: read_file("doc"))], [(1001, 1001, 0o640, b"winner"), 0])
 os.close(descriptor)
-write_file(local + "doc", b"later")
-require_equal(describe_file(), (0, 0, 0o640, b"later"))`)
+require_equal(describe_file(), (1001, 1001, 0o640, b"winner"))`)
+}
+
+func TestWaitingPermissionsApplyAfterAPutUnlessItStatesOthers(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.UseSharedCluster(t)
+	f.SaveVersion("doc", "secret", 0, "600")
+	f.WaitForOutput(f.Hosts[0], "cat doc", "secret")
+	writer := f.StartSuspendedScript(`exec 3> doc; chown 1001:1001 doc; suspend`)
+	f.PutObjectWithUserMetadata("doc", "object", map[string]string{"file-group": "1002"})
+	f.RunTool("sync", f.Directory)
+	require.NoError(t, writer.FinishScript())
+	f.RunTool("sync", f.Directory)
+	require.Equal(t, "1001:1002 600", f.Hosts[1].RunScript("stat -c '%u:%g %a' doc"))
+	require.Equal(t, "1001", f.HeadObject("doc").Metadata["file-owner"])
+}
+
+func TestFormerOwnerLosesAccessWhileAChownWaits(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(userPrelude + `
+write_file(local + "doc", b"secret")
+os.chown(local + "doc", 1001, 0)
+os.chmod(local + "doc", 0o600)
+descriptor = os.open(remote + "doc", os.O_WRONLY | os.O_TRUNC)
+os.chown(local + "doc", 1002, 0)
+require_equal(call_as_user(lambda: read_file("doc")), errno.EACCES)
+require_equal(call_as_user(lambda: os.chmod("doc", 0o666)), errno.EPERM)`)
+}
+
+func TestChmodOfAnUnrelatedProcessWaitsForTheSaveOfATruncation(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].RunScript("umask 077; printf secret > doc")
+	writer := f.StartSuspendedScript(`exec 3> doc; suspend; printf public >&3`)
+	f.RunPython(userPrelude + `
+os.chmod(local + "doc", 0o644)
+require_equal(call_as_user(lambda: read_file("doc")), errno.EACCES)`)
+	require.NoError(t, writer.FinishScript())
+	f.RunPython(userPrelude + `require_equal(call_as_user(lambda: read_file("doc")), 0)`)
 }
 
 func TestEndOfALeasePublishesADurableTruncationWithItsNewOwner(t *testing.T) {
@@ -110,7 +153,7 @@ func TestEndOfALeasePublishesADurableTruncationWithItsNewOwner(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1})
 	f.Hosts[0].RunScript("umask 077; printf secret > doc")
 	f.StartSuspendedScript(`exec 3> doc 4>&3; exec 4>&-; chown 1001 doc; suspend`)
-	f.WaitForOutput(f.Hosts[1], "stat -c %u:%s doc", "0:6")
+	f.WaitForOutput(f.Hosts[1], "stat -c %u:%s doc", "1001:6")
 	f.Cluster.Hosts[0].Kill()
 	f.WaitForOutput(f.Hosts[1], "stat -c %u:%s doc", "1001:0")
 }

@@ -2,6 +2,7 @@ package permissions
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -92,4 +93,16 @@ func TestSquashedHostReadsWhatItOpenedBeforeRootTookTheFile(t *testing.T) {
 		f.RunTool("sync", f.Directory)
 	}
 	e2e.RequireHandleContent(t, file, "12se")
+}
+
+func TestGroupZeroGivesNoRightsOnASquashedHost(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("umask 002; mkdir team; echo secret > team/doc; chmod 660 team/doc; chown -R 1001:0 team")
+	host := f.AddRestrictedHost(pki.Identity{RootSquash: true})
+	for _, groups := range []string{"--regid 0 --clear-groups", "--regid 1002 --groups 0"} {
+		output := host.RunScript("LC_ALL=C setpriv --reuid 1002 " + groups +
+			" sh -c 'ls team; cat team/doc; echo >> team/doc; touch team/doc; touch team/new' 2>&1 || true")
+		require.Equal(t, 4, strings.Count(output, "Permission denied"), output)
+	}
 }

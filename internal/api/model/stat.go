@@ -92,6 +92,18 @@ type Stat struct {
 	RewriteRevision Revision
 	// RewriteGuards is Guards for those revisions alone.
 	RewriteGuards Guards
+	// PendingPermissions, if set, are the owner, group and mode after a change that waits for the save of an overwrite.
+	// stat shows them, and an access needs both them and Attributes. The value is replaced, never modified.
+	PendingPermissions *Attributes
+}
+
+// GetShownAttributes returns Attributes with the last acknowledged owner, group and mode.
+func (s *Stat) GetShownAttributes() Attributes {
+	shown := s.Attributes
+	if pending := s.PendingPermissions; pending != nil {
+		shown.Mode, shown.UID, shown.GID = pending.Mode, pending.UID, pending.GID
+	}
+	return shown
 }
 
 // GetChangingImportRevision returns the revision of the last import that can have changed bytes, or 0.

@@ -259,8 +259,8 @@ func (z *Snapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -348,6 +348,15 @@ func (z *Stat) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "RewriteGuards")
 		return
+	}
+	if z.PendingPermissions == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.PendingPermissions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingPermissions")
+			return
+		}
 	}
 	return
 }
@@ -581,6 +590,25 @@ func (z *Stat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.PendingPermissions = nil
+		} else {
+			if z.PendingPermissions == nil {
+				z.PendingPermissions = new(Attributes)
+			}
+			bts, err = z.PendingPermissions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingPermissions")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -600,5 +628,10 @@ func (z *Stat) Msgsize() (s int) {
 		s += z.RecordLockFiles[za0001].Msgsize()
 	}
 	s += z.RecordLockBase.Msgsize() + z.CopyFloor.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Guards.Msgsize() + z.RewriteRevision.Msgsize() + z.RewriteGuards.Msgsize()
+	if z.PendingPermissions == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PendingPermissions.Msgsize()
+	}
 	return
 }

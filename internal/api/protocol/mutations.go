@@ -212,6 +212,8 @@ type SetAttributesRequest struct {
 	// PreviousAttributes is that of SaveRequest. IsCreator says that the host has the handle that has created File.
 	PreviousAttributes *model.Attributes
 	IsCreator          bool
+	// OnlyRestricts keeps Attributes.Mode from adding a bit to the mode of File.
+	OnlyRestricts bool
 }
 
 // UnsavedOverwrite describes a handle that has truncated or overwritten revision Base, first at offset RetainedSize.
@@ -220,6 +222,10 @@ type UnsavedOverwrite struct {
 	ID           uint64
 	Base         model.Revision
 	RetainedSize uint64
+	// Epoch is the lease of the handle, or 0 for that of the request.
+	Epoch model.LeaseEpoch
+	// IsForeign means that the change comes from another program than the one that writes through the handle.
+	IsForeign bool
 }
 
 // RemoveRequest removes a name.

@@ -2247,8 +2247,8 @@ func (z *SaveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -2290,15 +2290,11 @@ func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Overwrite == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Overwrite.ID)
-		o, err = z.Overwrite.Base.MarshalMsg(o)
+		o, err = z.Overwrite.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Overwrite", "Base")
+			err = msgp.WrapError(err, "Overwrite")
 			return
 		}
-		o = msgp.AppendUint64(o, z.Overwrite.RetainedSize)
 	}
 	if z.PreviousAttributes == nil {
 		o = msgp.AppendNil(o)
@@ -2310,6 +2306,7 @@ func (z *SetAttributesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsCreator)
+	o = msgp.AppendBool(o, z.OnlyRestricts)
 	return
 }
 
@@ -2446,44 +2443,10 @@ func (z *SetAttributesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Overwrite == nil {
 				z.Overwrite = new(UnsavedOverwrite)
 			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Overwrite.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Overwrite")
 				return
-			}
-			for zb0005 > 0 {
-				z.Overwrite.ID, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Overwrite", "ID")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				bts, err = z.Overwrite.Base.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Overwrite", "Base")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Overwrite.RetainedSize, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Overwrite", "RetainedSize")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2511,6 +2474,14 @@ func (z *SetAttributesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.IsCreator, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IsCreator")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OnlyRestricts, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OnlyRestricts")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2546,22 +2517,22 @@ func (z *SetAttributesRequest) Msgsize() (s int) {
 	if z.Overwrite == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + z.Overwrite.Base.Msgsize() + msgp.Uint64Size
+		s += z.Overwrite.Msgsize()
 	}
 	if z.PreviousAttributes == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.PreviousAttributes.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *UnsavedOverwrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.ID)
 	o, err = z.Base.MarshalMsg(o)
 	if err != nil {
@@ -2569,6 +2540,12 @@ func (z *UnsavedOverwrite) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.RetainedSize)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsForeign)
 	return
 }
 
@@ -2605,6 +2582,22 @@ func (z *UnsavedOverwrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsForeign, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsForeign")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2619,6 +2612,6 @@ func (z *UnsavedOverwrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UnsavedOverwrite) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Base.Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + z.Base.Msgsize() + msgp.Uint64Size + z.Epoch.Msgsize() + msgp.BoolSize
 	return
 }

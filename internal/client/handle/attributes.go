@@ -116,9 +116,12 @@ func (h *Handle) GetOverwriteID() uint64 {
 	return h.deferred.overwriteID
 }
 
+// RecordOverwriteID makes the next save of h end the wait of the permissions for the result of DescribeOverwrite.
+func (h *Handle) RecordOverwriteID(id uint64) { h.deferred.overwriteID = id }
+
 // RecordPendingPermissions is RecordAttributes for a request with the result of DescribeOverwrite.
 func (h *Handle) RecordPendingPermissions(request *protocol.SetAttributesRequest) {
 	h.RecordAttributes(request)
 	h.deferred.pendingMask |= request.Mask & protocol.SetPermissions
-	h.deferred.overwriteID = request.Overwrite.ID
+	h.RecordOverwriteID(request.Overwrite.ID)
 }

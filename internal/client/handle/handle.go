@@ -5,6 +5,7 @@ package handle
 
 import (
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 )
 
 // State says what may happen to a handle next.
@@ -172,6 +173,9 @@ func (h *Handle) Describe(newest *model.Stat) model.Stat {
 	stat, shown := *newest, h.getShownDraft()
 	if h.copy != nil && h.copy.Inode != 0 {
 		stat.Attributes = h.base.Stat.Attributes
+	}
+	if h.copy != nil && h.copy.Inode != 0 || h.deferred.mask&protocol.SetPermissions != 0 {
+		stat.PendingPermissions = nil
 	}
 	(h.deferred.mask | h.deferred.pendingMask).Copy(&stat.Attributes, &h.deferred.values)
 	if shown.kind != Unchanged || stat.Revision != h.base.Stat.Revision || h.copy != nil {

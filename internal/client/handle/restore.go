@@ -27,6 +27,9 @@ func Restore(request *protocol.SaveRequest) *Handle {
 	h.isInexact, h.isRacing, h.isUnfinished = request.HasInexactBase, request.HasInexactBase, request.Unfinished
 	h.modifyTime, h.isTimeExplicit = request.ModifyTime, !request.AdvancesTime
 	h.deferred = deferredAttributes{mask: request.Mask, values: request.Attributes, changes: request.ExtendedChanges}
+	if request.OwnsOverwrite {
+		h.deferred.overwriteID = request.OverwriteID
+	}
 	return h
 }
 

@@ -72,6 +72,8 @@ type Observer interface {
 	ListUsedChunks() []chunkref.Ref
 	// MaintainFiles runs once per protocol.Lease.PinInterval, within which each open file must be located.
 	MaintainFiles(context.Context) error
+	// DescribeOverwrite answers mountrpc.DescribeOverwrite. It does no I/O.
+	DescribeOverwrite(model.InodeID) *protocol.OverwriteReply
 }
 
 // Client is one host. It is safe for concurrent use.
@@ -155,6 +157,10 @@ func NewClient(router *membership.Router, mux *rpc.Mux, config Config, observer 
 	c.pageCalls.SetLimit(maxPageCallCount)
 	rpc.Handle(mux, mountrpc.RecallDirectory, pki.RoleNode, c.recallDirectory)
 	rpc.Handle(mux, mountrpc.OfferLock, pki.RoleNode, c.receiveOffer)
+	rpc.Handle(mux, mountrpc.DescribeOverwrite, pki.RoleNode,
+		func(_ context.Context, _ *rpc.Conn, file *model.FileRef) (*protocol.OverwriteReply, error) {
+			return c.observer.DescribeOverwrite(file.Inode), nil
+		})
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
@@ -279,3 +285,6 @@ func IgnoreGone(err error) error {
 	}
 	return err
 }
+
+// GetClusterVersion returns the version in which the gateways act.
+func (c *Client) GetClusterVersion() int { return c.router.Topology().GetClusterVersion() }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -74,21 +75,55 @@ func (s *Session) setAttributesAfter(
 	return overwriter.setFileAttributes(ctx, caller, request)
 }
 
-// findOverwriter returns a handle with an unsaved overwrite that precedes request, if that changes permissions. Only
-// the overwrites of the caller and its ancestors are known to. It can release the mutex.
+// findOverwriter returns a handle with an unsaved overwrite that precedes request, if that changes permissions. It
+// prefers one of the caller or its ancestors. It can release the mutex.
 func (s *Session) findOverwriter(caller Caller, request *protocol.SetAttributesRequest) *openHandle {
 	file := s.inodes[request.File.Inode]
 	if file == nil || request.Mask&protocol.SetPermissions == 0 {
 		return nil
 	}
-	for _, h := range file.listWriters(func(h *openHandle) bool { return h.DescribeOverwrite(0) != nil }) {
-		lineage := s.listLineage(caller.Actor)
-		isRelative := func(id ActorID) bool { return slices.Contains(lineage, id) }
-		if s.config.SharesOpens || isRelative(h.opener) || slices.ContainsFunc(h.listAuthors(), isRelative) {
+	overwriters := file.listOverwriters()
+	for _, h := range overwriters {
+		if h.isWrittenBy(caller) {
 			return h
 		}
 	}
-	return nil
+	if len(overwriters) == 0 || !s.hasShownPendingPermissions() && !s.config.SharesOpens {
+		return nil
+	}
+	return overwriters[0]
+}
+
+// hasShownPendingPermissions reports whether the gateways show a waiting change, and apply it whichever save wins.
+func (s *Session) hasShownPendingPermissions() bool { return s.remote.GetClusterVersion() >= 5 }
+
+// listOverwriters returns the handles with an unsaved overwrite of bytes that the file still has.
+func (i *inode) listOverwriters() []*openHandle {
+	return i.listWriters(func(h *openHandle) bool {
+		return h.DescribeOverwrite(0) != nil && h.Base().Stat.Revision >= i.newest.RewriteRevision
+	})
+}
+
+// isWrittenBy reports whether caller or an ancestor has written through h, or has opened it for itself. It can release
+// the mutex.
+func (h *openHandle) isWrittenBy(caller Caller) bool {
+	lineage := h.session.listLineage(caller.Actor)
+	isRelative := func(id ActorID) bool { return slices.Contains(lineage, id) }
+	return !h.session.config.SharesOpens && isRelative(h.opener) || slices.ContainsFunc(h.listAuthors(), isRelative)
+}
+
+func (o observer) DescribeOverwrite(id model.InodeID) *protocol.OverwriteReply {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	file := cmp.Or(o.inodes[id], &inode{})
+	reply := &protocol.OverwriteReply{}
+	if overwriters := file.listOverwriters(); len(overwriters) > 0 {
+		h := overwriters[0]
+		reply.Overwrite = h.DescribeOverwrite(rand.Uint64() | 1)
+		reply.Overwrite.Epoch, reply.Overwrite.IsForeign = h.lease.GetActive().Epoch(), true
+		h.RecordOverwriteID(reply.Overwrite.ID)
+	}
+	return reply
 }
 
 // setFileAttributes is setAttributes that gives no user access to the bytes that h has replaced. It requires the turn.
@@ -97,7 +132,12 @@ func (h *openHandle) setFileAttributes(
 ) (model.Stat, error) {
 	request.Overwrite = nil
 	if request.Mask&protocol.SetPermissions != 0 {
+		isForeign := !h.isWrittenBy(caller)
 		request.Overwrite = h.DescribeOverwrite(rand.Uint64() | 1)
+		if request.Overwrite != nil {
+			request.Overwrite.IsForeign = isForeign
+			h.RecordOverwriteID(request.Overwrite.ID) // A gateway can ask for it during the call.
+		}
 	}
 	stat, err := h.session.setAttributes(ctx, caller, request)
 	if request.Overwrite != nil && (err == nil && stat.Inode == request.File.Inode || remote.IsGone(err)) {
@@ -118,7 +158,8 @@ func (s *Session) setAttributes(
 	file := s.inodes[request.File.Inode]
 	if file != nil && remote.IgnoreGone(err) == nil {
 		applied := *request
-		if err == nil && request.Overwrite != nil {
+		if err == nil && (request.Overwrite != nil || request.OnlyRestricts ||
+			reply.Snapshot.Stat.PendingPermissions != nil) {
 			protocol.SetPermissions.Copy(&applied.Attributes, &reply.Snapshot.Stat.Attributes)
 		}
 		file.recordAttributes(&applied)
@@ -164,7 +205,7 @@ func (s *Session) ResumeProgress(id model.InodeID) {
 }
 
 // SetAttributes is Session.SetAttributes through a descriptor. Its program means the content that it has written, so
-// the change follows that to a conflict copy, and never reaches the winner of a race.
+// the change follows that to a conflict copy, and only restricts the winner of a race that it has already lost.
 func (f *File) SetAttributes(caller Caller, request *protocol.SetAttributesRequest) (model.Stat, error) {
 	s, h := f.session, f.handle
 	s.mutex.Lock()
@@ -174,16 +215,46 @@ func (f *File) SetAttributes(caller Caller, request *protocol.SetAttributesReque
 	var err error
 	var overwriter *openHandle
 	isUnchanged := h.Copy() == nil && !h.HasWrites() && !h.IsTruncated()
-	if isUnchanged {
+	isForeign := h.isForeignChange(caller, request)
+	if isUnchanged || isForeign {
 		overwriter = s.findOverwriter(caller, request)
 	}
-	if h.isLocal() || isUnchanged && (overwriter != nil || h.GetSavedRevision() == 0) {
+	if h.isLocal() || isForeign || isUnchanged && (overwriter != nil || h.GetSavedRevision() == 0) {
 		_, err = s.setAttributesAfter(ctx, overwriter, caller, request)
 	} else if err = h.beginTurn(ctx); err == nil {
 		err = h.setOwnAttributes(ctx, caller, request)
 		h.turn.release()
 	}
 	return h.getStat(), h.finishCall(caller, err)
+}
+
+// isForeignChange reports whether request changes the permissions of a saved file through a shared handle, for a caller
+// that has written nothing to it. That caller means the file. It can release the mutex.
+func (h *openHandle) isForeignChange(caller Caller, request *protocol.SetAttributesRequest) bool {
+	isChmod := request.Mask&protocol.SetMode != 0 && !request.ClearsPrivileges
+	return h.session.config.SharesOpens && (isChmod || request.Mask&(protocol.SetUID|protocol.SetGID) != 0) &&
+		!h.IsNeverSaved() && !h.isWrittenBy(caller)
+}
+
+// restrictWinner takes from the file of h, whose content has lost a race, the access that request takes from the group
+// and from other users. It requires the turn.
+func (h *openHandle) restrictWinner(ctx context.Context, caller Caller, request *protocol.SetAttributesRequest) error {
+	const sharingBits = 0o077
+	if request.Mask&protocol.SetMode == 0 || request.ClearsPrivileges || !h.session.hasShownPendingPermissions() {
+		return nil
+	}
+	removedBits := h.getStat().Attributes.Mode &^ request.Attributes.Mode & sharingBits
+	if removedBits == 0 {
+		return nil
+	}
+	_, err := h.session.setAttributes(ctx, caller, &protocol.SetAttributesRequest{
+		File: h.inode.Ref, Mask: protocol.SetMode, RequiredOwner: request.RequiredOwner, OnlyRestricts: true,
+		Attributes: model.Attributes{Mode: h.inode.newest.Attributes.Mode &^ removedBits},
+	})
+	if status.Is(err, status.PermissionDenied) { // The caller owns only the copy.
+		return nil
+	}
+	return remote.IgnoreGone(err)
 }
 
 // setOwnAttributes requires the turn.
@@ -199,8 +270,12 @@ func (h *openHandle) setOwnAttributes(
 		return err
 	}
 	if h.Copy() != nil {
+		err = h.restrictWinner(ctx, caller, request)
+		if err != nil {
+			return err
+		}
 		request.File = h.getTarget()
-		_, err := s.setAttributes(ctx, caller, request)
+		_, err = s.setAttributes(ctx, caller, request)
 		if request.Extended == nil && remote.IgnoreGone(err) == nil { // The next save replaces a copy that is gone.
 			h.DeferAttributes(request)
 			return nil
@@ -213,6 +288,10 @@ func (h *openHandle) setOwnAttributes(
 		return err
 	}
 	if h.HasWrites() && (h.HasExtendedChanges() && request.Extended != nil || h.willLose(newest, request)) {
+		err = h.restrictWinner(ctx, caller, request)
+		if err != nil {
+			return err
+		}
 		return h.deferAttributes(ctx, request)
 	}
 	if !h.HasWrites() {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -163,8 +164,13 @@ func (f *File) finishOpen(ctx context.Context, caller Caller, options *OpenOptio
 		}
 	}
 	if options.CheckAccess != nil {
-		attributes := h.getStat().Attributes
-		err := s.callUnlocked(func() error { return options.CheckAccess(attributes) })
+		stat := h.getStat()
+		err := s.callUnlocked(func() error {
+			if stat.PendingPermissions == nil {
+				return options.CheckAccess(stat.Attributes)
+			}
+			return cmp.Or(options.CheckAccess(stat.Attributes), options.CheckAccess(stat.GetShownAttributes()))
+		})
 		if err != nil {
 			return err
 		}

@@ -21,6 +21,7 @@ func (c *call) lookupFile(ctx context.Context, request *protocol.FileLookupReque
 	entry, err := c.lookupName(ctx, lookup)
 	isChecked := false
 	if err == nil && request.IsWriter && entry.Snapshot.Stat.Kind == model.KindFile {
+		c.term.writers.recordWriter(&entry.Snapshot.Stat, c.conn)
 		if request.NeedsBytes {
 			c.prefetchContent(ctx, &entry.Snapshot) // fills the cache during the check
 		}

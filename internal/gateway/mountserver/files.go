@@ -88,6 +88,11 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 	})
 	hasApplied := err == nil && reply.Outcome != protocol.OutcomeLate
 	endSave(hasApplied)
+	if hasApplied && request.Stage {
+		c.term.writers.recordWriter(&reply.Snapshot.Stat, c.conn)
+	} else if hasApplied {
+		c.term.writers.recordSave(request.File.Inode, c.conn)
+	}
 	if hasApplied && c.mayPrecedeClose(request) {
 		c.expectClose(&c.term.closes, c.identity, model.FileRef{Location: reply.Location, Inode: request.File.Inode})
 	}
@@ -98,11 +103,11 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 }
 
 func (c *call) setAttributes(ctx context.Context, request *protocol.SetAttributesRequest) (*protocol.FileReply, error) {
-	err := c.awaitCreatorPriority(ctx, request)
+	command := &namespace.SetAttributesCommand{Request: *request}
+	err := c.orderAfterUnsavedChanges(ctx, &command.Request)
 	if err != nil {
 		return nil, err
 	}
-	command := &namespace.SetAttributesCommand{Request: *request}
 	c.restrictAttributes(&command.Request.Attributes)
 	if isDirectory := request.File.Inode.Home() != 0; isDirectory && request.Mask&protocol.SetPermissions != 0 {
 		command.StoreTime = c.Syncer.GetStoreTime().UnixNano()

@@ -10,8 +10,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// awaitCreatorPriority orders request after the changes that the creator of a never-saved file may postpone.
-func (c *call) awaitCreatorPriority(ctx context.Context, request *protocol.SetAttributesRequest) error {
+// orderAfterUnsavedChanges orders request after the changes that the creator of a never-saved file may postpone, and
+// after the unsaved overwrite of another host.
+func (c *call) orderAfterUnsavedChanges(ctx context.Context, request *protocol.SetAttributesRequest) error {
 	isDirectory := request.File.Inode.Home() != 0
 	if request.IsCreator || request.Mask == 0 || isDirectory {
 		return nil
@@ -25,8 +26,12 @@ func (c *call) awaitCreatorPriority(ctx context.Context, request *protocol.SetAt
 	default: // Only the command can give a final answer, because the request may be a repetition.
 		return nil
 	}
-	if stat := &result.Reply.Snapshot.Stat; stat.Kind != model.KindFile || stat.Revision != 0 {
-		return nil
+	stat := &result.Reply.Snapshot.Stat
+	if stat.Kind == model.KindFile && stat.Revision == 0 {
+		return clock.Sleep(ctx, protocol.ForeignChangeDelay)
 	}
-	return clock.Sleep(ctx, protocol.ForeignChangeDelay)
+	if request.Overwrite == nil {
+		request.Overwrite, err = c.findForeignOverwrite(ctx, request, stat)
+	}
+	return err
 }

@@ -82,6 +82,7 @@ func (c *call) reportProgress(ctx context.Context, report *protocol.ProgressRepo
 			renamed.Files = append(renamed.Files, progress)
 		case result.Reply.Snapshot.Stat.Kind == model.KindFile && result.Reply.Snapshot.Stat.Revision == progress.Base:
 			c.term.progress.recordProgress(&result.Reply.Snapshot.Stat, progress.ModifyTime, c.LeaseDuration)
+			c.term.writers.recordWriter(&result.Reply.Snapshot.Stat, c.conn)
 			c.term.leader.EndVersion(statemachine.Scope(result.Reply.Location.Directory))
 		}
 	}

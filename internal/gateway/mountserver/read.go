@@ -149,6 +149,9 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	if request.CheckBucket && request.Content { // Such is an open for writing.
+		c.term.writers.recordWriter(&result.Reply.Snapshot.Stat, c.conn)
+	}
 	c.term.progress.applyProgress(&result.Reply.Snapshot.Stat)
 	trimReply(&result.Reply, request.Content, request.ExtendedAttributes)
 	if err := c.withholdContent(ctx, result, request.Content); err != nil {

@@ -3,6 +3,7 @@ package mountserver
 import (
 	"context"
 	"log/slog"
+	"strconv"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ type term struct {
 	leases      *leaseKeeper
 	progress    progressTable
 	closes      expectedCloses
+	writers     writerTable
 	locks       *lockKeeper
 	handovers   sync.Map // protocol.HandoverTag: *plannedHandover
 	waiters     waiterTable
@@ -105,6 +107,7 @@ func (s *Server) loadTerm(ctx context.Context, t *term) error {
 	}
 	for _, lease := range list.Leases {
 		t.leases.addLease(lease)
+		t.writers.completeTime = t.start + writerDiscoveryDelay
 	}
 	locks, err := namespace.ListLockActivity.Call(ctx, t.leader, t.leader.Shard, &wire.Empty{})
 	if err != nil {
@@ -131,6 +134,10 @@ func (t *term) handleEvent(ctx context.Context, event any) {
 	case namespace.CopyRetained:
 		slog.Info("retained copy created", "audit", true, "key", event.Key, "size", event.Size,
 			"original_path", event.Conflict.OriginalPath, "host", event.Conflict.Host, "cause", event.Conflict.Cause)
+	case namespace.PermissionsWithheld:
+		slog.Warn("a file keeps its narrower permissions, because the overwrite for which they were changed was not saved",
+			"audit", true, "path", event.Path, "requested_mode", strconv.FormatUint(uint64(event.Requested.Mode), 8),
+			"requested_uid", event.Requested.UID, "requested_gid", event.Requested.GID)
 	case namespace.ConflictInfo:
 		conflictCount.WithLabelValues(event.Conflict.Cause).Inc()
 		slog.Warn("conflict copy created", "audit", true, "path", event.Path, "original_path", event.Conflict.OriginalPath,

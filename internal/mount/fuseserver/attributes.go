@@ -28,7 +28,7 @@ var typeByKind = [...]uint32{
 
 // fillAttributes presents stat with the identity of n.
 func (n *node) fillAttributes(out *fuse.Attr, stat *model.Stat) {
-	attributes := &stat.Attributes
+	attributes := stat.GetShownAttributes()
 	*out = fuse.Attr{
 		Ino: n.number, Mode: typeByKind[stat.Kind] | attributes.Mode,
 		Size: stat.Size, Blocks: (stat.Size + 511) / 512, Blksize: preferredTransferBytes,
@@ -168,7 +168,7 @@ func (s *server) describeOtherRevision(
 	if !isSecondary && !isNewest {
 		return false
 	}
-	target.kernel.permissions.recordReply(stat.Attributes)
+	target.kernel.permissions.recordReply(stat.GetShownAttributes())
 	target.fillAttributes(&out.Attr, &stat)
 	// The kernel must keep the size for lseek, and a larger one for mmap. The next cached read restores it.
 	if hasHandle || isSecondary && stat.Size >= target.stat.Size {

@@ -52,7 +52,8 @@ func (b *sizeBounds) raiseTo(size uint64) { b.lower, b.upper = max(b.lower, size
 
 func newKernelAttributes(stat *model.Stat) kernelAttributes {
 	return kernelAttributes{
-		size: sizeBounds{stat.Size, stat.Size}, permissions: permissionHistory{first: getPermissions(stat.Attributes)},
+		size:        sizeBounds{stat.Size, stat.Size},
+		permissions: permissionHistory{first: getPermissions(stat.GetShownAttributes())},
 	}
 }
 
@@ -69,7 +70,7 @@ func (k *kernelAttributes) recordReply(stat *model.Stat, thread caller.Thread) {
 	k.hasOlderReply = k.hasOlderReply || k.replyTime != 0 && stat.Attributes.ModifyTime != k.modifyTime
 	k.replyThread, k.replyTime, k.modifyTime = thread, clock.Now(), stat.Attributes.ModifyTime
 	k.size.includeSize(stat.Size)
-	k.permissions.recordReply(stat.Attributes)
+	k.permissions.recordReply(stat.GetShownAttributes())
 }
 
 // narrowSize records that the kernel has size, which the latest reply has carried, if that is certain.

@@ -130,6 +130,32 @@ func needsOwnership(input *fuse.SetAttrIn) bool {
 	return setsModifyTime || setsAccessTime || valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0
 }
 
+// fetchCurrentAttributes returns the last acknowledged attributes of target, or the last known ones if it has no name.
+func (s *server) fetchCurrentAttributes(target *attributeTarget) (model.Attributes, error) {
+	stat, err := s.session.GetStat(target.ref)
+	switch {
+	case status.Is(err, status.Unavailable):
+		return model.Attributes{}, err
+	case target.file != nil: // It adds the changes that await its save.
+		stat = target.file.GetStat()
+	case err != nil: // The call itself handles a moved or removed file.
+		stat = target.stat
+	}
+	return stat.GetShownAttributes(), nil
+}
+
+// checkDescriptorAccess repeats the kernel's check of a call that has reached a file without a lookup.
+func (s *server) checkDescriptorAccess(target *attributeTarget, mask uint32) error {
+	if target.isByName || target.stat.Kind != model.KindFile || s.getCredentials(target.header).Uid == 0 {
+		return nil
+	}
+	current, err := s.fetchCurrentAttributes(target)
+	if err != nil || target.permissions.isCheckedByKernel(current) {
+		return err
+	}
+	return s.checkAccess(target.header, current, mask)
+}
+
 // checkTouch fails with errAccessDenied unless the caller may set the times of target to the present.
 // A writable handle can do that with a write.
 func (s *server) checkTouch(target *attributeTarget) error {
@@ -137,14 +163,10 @@ func (s *server) checkTouch(target *attributeTarget) error {
 	if uid == 0 || target.isWritable {
 		return nil
 	}
-	stat, err := s.session.GetStat(target.ref)
-	if status.Is(err, status.Unavailable) {
+	current, err := s.fetchCurrentAttributes(target)
+	if err != nil {
 		return err
 	}
-	if err != nil { // The change itself handles a moved or removed file.
-		return nil
-	}
-	current := stat.Attributes
 	if current.UID == uid || target.permissions.isCheckedByKernel(current) ||
 		s.isCapable(target.header, unix.CAP_FOWNER, current) {
 		return nil
@@ -168,7 +190,7 @@ func (s *server) setAttributesAsOwner(
 		stat = target.file.GetStat()
 	}
 	for isCurrent := false; ; isCurrent = true {
-		owner := stat.Attributes
+		owner := stat.GetShownAttributes()
 		isAdmitted := !s.isSquashed(target.header) && target.permissions.isCheckedByKernel(owner)
 		if owner.UID != uid && !isAdmitted && !s.isCapable(target.header, capability, owner) {
 			return stat, errNotOwner

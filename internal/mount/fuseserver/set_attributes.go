@@ -188,8 +188,15 @@ func (s *server) truncateFile(input *fuse.SetAttrIn, target *attributeTarget, si
 	}
 	file := target.file
 	if file == nil || !target.isWritable || file.GetOpener() != truncater.Actor {
+		checkAccess := func(attributes model.Attributes) error {
+			if target.permissions.isCheckedByKernel(attributes) {
+				return nil
+			}
+			return s.checkAccess(target.header, attributes, fuse.W_OK)
+		}
 		var err error
-		if file, err = s.session.OpenFile(truncater, target.ref, session.OpenOptions{Write: true}); err != nil {
+		file, err = s.session.OpenFile(truncater, target.ref, session.OpenOptions{Write: true, CheckAccess: checkAccess})
+		if err != nil {
 			return model.Stat{}, err
 		}
 		defer file.Close()

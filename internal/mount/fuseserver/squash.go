@@ -10,7 +10,8 @@ import (
 )
 
 // The kernel checks permissions, but lets root pass. On a host whose certificate squashes root, the
-// checks in this file give root the rights of the anonymous user, and ignore the capabilities of other users.
+// checks in this file give root the rights of the anonymous user, and ignore the capabilities of other users and their
+// membership in group 0.
 
 var anonymousOwner = fuse.Owner{Uid: 65534, Gid: 65534}
 
@@ -21,6 +22,9 @@ func (s *server) isSquashed(header *fuse.InHeader) bool {
 func (s *server) getCredentials(header *fuse.InHeader) fuse.Owner {
 	if s.isSquashed(header) {
 		return anonymousOwner
+	}
+	if header.Gid == 0 && s.isRootSquashed {
+		return fuse.Owner{Uid: header.Uid, Gid: anonymousOwner.Gid}
 	}
 	return header.Owner
 }
@@ -43,7 +47,15 @@ func isEvidentlyPermitted(user fuse.Owner, attributes model.Attributes, mask uin
 }
 
 func (s *server) isInGroup(header *fuse.InHeader, gid uint32) bool {
+	if gid == 0 && s.isRootSquashed {
+		return false
+	}
 	return s.getCredentials(header).Gid == gid || !s.isSquashed(header) && getThread(header).IsInGroup(gid)
+}
+
+// hasSquashedGroup reports whether gid is 0, and the kernel counts the caller of header as its member.
+func hasSquashedGroup(header *fuse.InHeader, gid uint32) bool {
+	return gid == 0 && (header.Gid == 0 || getThread(header).IsInGroup(0))
 }
 
 // isPermittedByMode is the permission check for the caller of header without its capabilities.
@@ -71,8 +83,8 @@ func (s *server) checkSquashedAccess(header *fuse.InHeader, id uint64, mask uint
 		return fuse.OK
 	}
 	attributes := s.viewNode(id).stat.Attributes
-	if !s.isPermittedByMode(header, attributes, mask) &&
-		s.hasSquashedCapability(header, attributes, unix.CAP_DAC_OVERRIDE, unix.CAP_DAC_READ_SEARCH) {
+	if !s.isPermittedByMode(header, attributes, mask) && (hasSquashedGroup(header, attributes.GID) ||
+		s.hasSquashedCapability(header, attributes, unix.CAP_DAC_OVERRIDE, unix.CAP_DAC_READ_SEARCH)) {
 		return fuse.EACCES
 	}
 	return fuse.OK
@@ -81,7 +93,7 @@ func (s *server) checkSquashedAccess(header *fuse.InHeader, id uint64, mask uint
 // checkSquashedLink is the rule of the kernel's s.protected_hardlinks.
 func (s *server) checkSquashedLink(header *fuse.InHeader, source *model.Stat) fuse.Status {
 	attributes := source.Attributes
-	if attributes.UID == s.getCredentials(header).Uid ||
+	if !s.isRootSquashed || attributes.UID == s.getCredentials(header).Uid || !hasSquashedGroup(header, attributes.GID) &&
 		!s.hasSquashedCapability(header, attributes, unix.CAP_FOWNER, unix.CAP_DAC_OVERRIDE) {
 		return fuse.OK
 	}
@@ -97,12 +109,14 @@ func (s *server) checkSquashedChange(input *fuse.SetAttrIn) fuse.Status {
 		return fuse.OK
 	}
 	current, valid := s.viewNode(input.NodeId).stat.Attributes, input.Valid
-	if !s.hasSquashedCapability(&input.InHeader, current, unix.CAP_CHOWN, unix.CAP_FOWNER, unix.CAP_DAC_OVERRIDE) {
+	gid, setsGID := input.GetGID()
+	mayUseGroup := setsGID && gid == 0 || !needsOwnership(input) && hasSquashedGroup(&input.InHeader, current.GID)
+	if !mayUseGroup &&
+		!s.hasSquashedCapability(&input.InHeader, current, unix.CAP_CHOWN, unix.CAP_FOWNER, unix.CAP_DAC_OVERRIDE) {
 		return fuse.OK
 	}
 	isOwner := current.UID == s.getCredentials(&input.InHeader).Uid
 	uid, setsUID := input.GetUID()
-	gid, setsGID := input.GetGID()
 	switch {
 	case setsUID && uid != current.UID,
 		setsGID && gid != current.GID && !s.isInGroup(&input.InHeader, gid),

@@ -15,8 +15,8 @@ import (
 // userNamespace is the only supported one. ENOTSUP for the others also makes ls stop asking for them.
 const userNamespace = "user."
 
-func (s *server) getExtendedAttributes(header *fuse.InHeader) ([]model.ExtendedAttribute, fuse.Status) {
-	target := s.findAttributeTarget(header)
+func (s *server) getExtendedAttributes(target *attributeTarget) ([]model.ExtendedAttribute, fuse.Status) {
+	header := target.header
 	if target.file != nil && !target.isByName {
 		attributes, err := target.file.GetExtendedAttributes()
 		return attributes, s.convertQueryError(header, err)
@@ -66,17 +66,23 @@ func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string,
 	if isSyncAttribute(name) {
 		return s.getSyncAttribute(header, name, target)
 	}
-	attributes, code := s.getExtendedAttributes(header)
+	subject := s.findAttributeTarget(header)
+	attributes, code := s.getExtendedAttributes(subject)
 	for _, attribute := range attributes {
-		if attribute.Name == name {
-			return copyValue(target, attribute.Value)
+		if attribute.Name != name {
+			continue
 		}
+		err := s.checkDescriptorAccess(subject, fuse.R_OK) // It follows the read, so it sees each earlier chmod.
+		if err != nil {
+			return 0, s.convertError(err)
+		}
+		return copyValue(target, attribute.Value)
 	}
 	return 0, cmp.Or(code, fuse.ENODATA)
 }
 
 func (s *server) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, target []byte) (uint32, fuse.Status) {
-	attributes, code := s.getExtendedAttributes(header)
+	attributes, code := s.getExtendedAttributes(s.findAttributeTarget(header))
 	if !code.Ok() {
 		return 0, code
 	}
@@ -113,6 +119,10 @@ func (s *server) changeExtendedAttribute(header *fuse.InHeader, change *protocol
 		return code
 	}
 	target := s.findChangedTarget(header)
+	err := s.checkDescriptorAccess(target, fuse.W_OK)
+	if err != nil {
+		return s.convertError(err)
+	}
 	stat, err := s.setAttributes(target, &protocol.SetAttributesRequest{Extended: change})
 	code := s.convertError(err)
 	switch code {

@@ -71,10 +71,15 @@ func importVersion(
 		}
 	}
 	if isFile {
+		supersededMask := protocol.SetPermissions
+		if entry.IsVisible() && !replacesOtherFile {
+			supersededMask &^= request.Missing
+		}
 		entry = replaceContent(txn, directory, location, entry, request, replacesOtherFile)
 		entry.Sync.Change, entry.Sync.Revision = entry.Change, entry.Stat.Revision
 		entry.Sync.FormerSource = formerSource
 		namespace.PutEntry(txn, entry)
+		entry.SettleImportedPermissions(txn, directory, supersededMask)
 	}
 	return true
 }
@@ -177,10 +182,10 @@ func replaceContent(
 	return entry
 }
 
-// isNameWithoutFile reports whether entry is nil, or a symlink that the key of request has never stored. Neither has
-// the permissions of the version that request replaces.
+// isNameWithoutFile reports whether entry is nil, a FIFO, a socket, or a symlink that the key of request has never
+// stored. None has the permissions of the version that request replaces.
 func isNameWithoutFile(txn *statemachine.Txn, entry *namespace.Entry, request *keytable.Import) bool {
-	if entry == nil {
+	if entry == nil || txn.ClusterVersion >= 5 && entry.Stat.Kind.IsSpecial() {
 		return true
 	}
 	return txn.ClusterVersion >= 4 && entry.Stat.Kind == model.KindSymlink && request.Kind == model.KindFile &&
@@ -238,7 +243,7 @@ func resolveImportedAttributes(
 		(!replaced.NeedsMetadata || replaced.Sync.KeepsPermissions) {
 		previous = &replaced.Stat.Attributes
 		if request.Previous != "" && !request.Mode.IsRecovery() {
-			previous = new(replaced.GetKeyAttributes())
+			previous = new(replaced.GetKeyAttributes(txn.ClusterVersion))
 		}
 	} else if isNameWithoutFile(txn, replaced, request) && request.Kind == model.KindFile && request.Previous != "" {
 		if former := namespace.TakeFormerFile(txn, location); former != nil {

@@ -59,7 +59,10 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 		request.Mask = entry.selectPostponedChanges(request.Mask, request.PreviousAttributes)
 	}
 	entry.recordForeignChange(txn, request)
-	entry.updatePendingPermissions(request)
+	if request.OnlyRestricts && txn.ClusterVersion >= 5 {
+		request.Attributes.Mode &= entry.Stat.Attributes.Mode
+	}
+	entry.updatePendingPermissions(txn, request)
 	entry.recordPermissionChange(txn, request)
 	if request.ClearsPrivileges {
 		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode,

@@ -49,7 +49,7 @@ func (e *Entry) restrictToWinner(txn *statemachine.Txn, directory *Directory, na
 		winner = nil
 	}
 	if e.Stat.Kind == model.KindFile && e.Stat.ExtraLinkCount == 0 {
-		e.Stat.Attributes.Mode = restrictCopyMode(txn, e.Stat.Attributes.Mode, winner)
+		e.Stat.Attributes.Mode = restrictCopyMode(txn, e.Stat.Attributes, winner)
 	}
 }
 
@@ -60,7 +60,7 @@ func (e *Entry) restrictSuperseded(txn *statemachine.Txn, mask protocol.Attribut
 		if write.Stamp.Inode == e.Stat.Inode { // An earlier file of the name can belong to another user.
 			(mask & (protocol.SetUID | protocol.SetGID)).Copy(&write.Attributes, &e.Stat.Attributes)
 		}
-		write.Attributes.Mode = restrictCopyMode(txn, write.Attributes.Mode, e)
+		write.Attributes.Mode = restrictCopyMode(txn, write.Attributes, e)
 	}
 }
 

@@ -101,6 +101,7 @@ func ScanEntries(reader kv.Reader, directory model.InodeID, after string, visit 
 
 // PutEntry stores entry at entry.location.
 func PutEntry(txn *statemachine.Txn, entry *Entry) {
+	entry.showPendingPermissions()
 	entry.recordSquashedBase()
 	entry.endExportedPredecessors(txn)
 	recordVisibleChange(txn, entry)
@@ -135,7 +136,7 @@ func DeleteEntry(txn *statemachine.Txn, entry *Entry) {
 type entryIndexes struct{ isIndexedConflict, isIndexedProvisional, isIndexedLink bool }
 
 func (e *Entry) listIndexes() entryIndexes {
-	return entryIndexes{e.Conflict != nil, e.Provisional != nil, e.Stat.ExtraLinkCount > 0}
+	return entryIndexes{e.Conflict != nil, e.Provisional != nil || e.hasActivePermissions(), e.Stat.ExtraLinkCount > 0}
 }
 
 func updateIndexes(txn *statemachine.Txn, entry *Entry, next entryIndexes) {
@@ -249,6 +250,9 @@ func restoreEntry(txn *statemachine.Txn, directory *Directory, entry *Entry) {
 	onEntryRestored(txn, directory, entry)
 	PutEntry(txn, entry)
 	settleProvisional(txn, entry)
+	if entry.hasActivePermissions() {
+		abandonRetiredOverwrite(txn, entry.location)
+	}
 }
 
 // findName returns the directory of location and the entry there, which is nil or hidden if the name

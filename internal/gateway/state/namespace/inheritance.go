@@ -24,21 +24,34 @@ func makeFormerFileKey(generation uint64, location model.Location) []byte {
 // recordFormerFile runs before a file program takes entry from its name.
 func recordFormerFile(txn *statemachine.Txn, entry *Entry) {
 	if origins := entry.Sync.listOrigins(); len(origins) > 0 && entry.Stat.Kind == model.KindFile {
-		former := &FormerFile{Object: origins[0], Attributes: entry.GetKeyAttributes(), Fallbacks: origins[1:]}
+		attributes := entry.GetKeyAttributes(txn.ClusterVersion)
+		former := &FormerFile{Object: origins[0], Attributes: attributes, Fallbacks: origins[1:]}
 		kv.SetRecord(txn, makeFormerFileKey(GetGeneration(txn), entry.location), former)
 	}
 }
 
 // GetKeyAttributes returns the attributes that a write over the current version of the key of e keeps. Until the export
-// of e, that version is another file's, whose permissions the object client relies on. The mode is no wider than
-// either.
-func (e *Entry) GetKeyAttributes() model.Attributes {
-	attributes := e.Stat.Attributes
-	if e.Sync.ReplacedPermissions != nil {
-		protocol.SetPermissions.Copy(&attributes, e.Sync.ReplacedPermissions)
+// of e, that version is another file's, whose permissions the object client relies on. The result has those of e if
+// they show the version to no further user. Otherwise it has that file's, with a mode that is no wider than either.
+func (e *Entry) GetKeyAttributes(clusterVersion int) model.Attributes {
+	attributes, replaced := e.Stat.Attributes, e.Sync.ReplacedPermissions
+	if replaced != nil && (clusterVersion < 5 || !isNarrowerForNewOwner(attributes, *replaced)) {
+		protocol.SetPermissions.Copy(&attributes, replaced)
 		attributes.RestrictMode(e.Stat.Attributes)
 	}
 	return attributes
+}
+
+// isNarrowerForNewOwner reports whether next has another owner than previous, and gives nobody more access. The owner
+// of a file counts as a member of its group.
+func isNarrowerForNewOwner(next, previous model.Attributes) bool {
+	readMask := model.AccessRead
+	if next.GID == previous.GID {
+		readMask <<= 3
+	}
+	restricted := next
+	restricted.RestrictMode(previous)
+	return next.UID != previous.UID && previous.Mode&readMask != 0 && restricted == next
 }
 
 // listOrigins returns the versions that can have the metadata of the entry, in the order of their precedence.

@@ -148,6 +148,9 @@ func retireLease(txn *statemachine.Txn, request *FenceOutcome) {
 	for _, entry := range listProvisionalEntries(txn, request.Epoch) {
 		settleProvisional(txn, entry)
 	}
+	for _, location := range listLeaseDependentLocations(txn) {
+		abandonRetiredOverwrite(txn, location)
+	}
 	for _, lockSet := range locks.LoadAll(txn) {
 		if dropRetiredLocks(txn, lockSet) {
 			commitLocks(txn, lockSet)

@@ -62,7 +62,7 @@ func separateLosingLink(txn *statemachine.Txn, lost *LostRename) {
 	entry := LoadReferencedEntry(txn, lost.File)
 	lost.Winner.location = entry.location
 	SeparateName(txn, entry)
-	entry.Stat.Attributes.Mode = restrictCopyMode(txn, entry.Stat.Attributes.Mode, &lost.Winner)
+	entry.Stat.Attributes.Mode = restrictCopyMode(txn, entry.Stat.Attributes, &lost.Winner)
 	entry.yieldToWinner(txn, LoadParent(txn, entry), &lost.Winner)
 }
 
@@ -93,6 +93,9 @@ func (e *Entry) takeContent(txn *statemachine.Txn, donor *Entry) {
 	stat := &e.Stat
 	stat.AppendBase, stat.ImportRevision, stat.CopyFloor = stat.Revision, stat.Revision, 0
 	stat.Attributes = donor.Stat.Attributes
+	if e.hasActivePermissions() { // They were meant for the content that has lost.
+		e.PendingPermissions = nil
+	}
 	stat.PermissionSource = donor.Stat.PermissionSource
 	stat.ImportIndex = donor.Stat.ImportIndex
 	e.NeedsMetadata = donor.NeedsMetadata

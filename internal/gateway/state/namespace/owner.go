@@ -7,7 +7,7 @@ import (
 
 // checkOwner returns status.PermissionDenied unless required is 0 or owns e.
 func (e *Entry) checkOwner(required model.User) error {
-	if owner := model.MakeUser(e.Stat.Attributes.UID); required != 0 && required != owner {
+	if owner := model.MakeUser(e.Stat.GetShownAttributes().UID); required != 0 && required != owner {
 		return status.Errorf(status.PermissionDenied, "the owner of the file is %s, not %s", owner, required)
 	}
 	return nil

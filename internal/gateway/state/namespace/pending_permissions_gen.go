@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *PendingPermissions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Overwrite.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Overwrite")
@@ -31,6 +31,12 @@ func (z *PendingPermissions) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Attributes")
 		return
 	}
+	o, err = z.ForeignMask.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ForeignMask")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsActive)
 	return
 }
 
@@ -75,6 +81,22 @@ func (z *PendingPermissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ForeignMask.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignMask")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsActive, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsActive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -89,6 +111,71 @@ func (z *PendingPermissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PendingPermissions) Msgsize() (s int) {
-	s = 1 + z.Overwrite.Msgsize() + z.Epoch.Msgsize() + z.Mask.Msgsize() + z.Attributes.Msgsize()
+	s = 1 + z.Overwrite.Msgsize() + z.Epoch.Msgsize() + z.Mask.Msgsize() + z.Attributes.Msgsize() + z.ForeignMask.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PermissionsWithheld) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Path"
+	o = append(o, 0x82, 0xa4, 0x50, 0x61, 0x74, 0x68)
+	o = msgp.AppendString(o, z.Path)
+	// string "Requested"
+	o = append(o, 0xa9, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x65, 0x64)
+	o, err = z.Requested.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Requested")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PermissionsWithheld) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Path":
+			z.Path, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Path")
+				return
+			}
+		case "Requested":
+			bts, err = z.Requested.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Requested")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PermissionsWithheld) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Path) + 10 + z.Requested.Msgsize()
 	return
 }

@@ -33,14 +33,18 @@ func recordProvisional(txn *statemachine.Txn, entry *Entry, request *protocol.Sa
 	}
 }
 
-func listProvisionalEntries(reader kv.Reader, epoch model.LeaseEpoch) (entries []*Entry) {
-	var locations []model.Location
+// listLeaseDependentLocations returns the names that have a Provisional or active PendingPermissions.
+func listLeaseDependentLocations(reader kv.Reader) (locations []model.Location) {
 	kv.ScanPrefix(reader, []byte{tableProvisionalIndex}, func(key, _ []byte) bool {
 		locations = append(locations, parseLocationKey(key))
 		return true
 	})
-	for _, location := range locations {
-		if entry := LoadEntry(reader, location); entry.Provisional.Epoch == epoch {
+	return locations
+}
+
+func listProvisionalEntries(reader kv.Reader, epoch model.LeaseEpoch) (entries []*Entry) {
+	for _, location := range listLeaseDependentLocations(reader) {
+		if entry := LoadEntry(reader, location); entry.Provisional != nil && entry.Provisional.Epoch == epoch {
 			entries = append(entries, entry)
 		}
 	}

@@ -27,7 +27,11 @@ func makeLastPermissionsKey(generation uint64, inode model.InodeID) []byte {
 }
 
 func (e *Entry) getLastPermissions() *LastPermissions {
-	return &LastPermissions{Attributes: e.Stat.Attributes.GetPermissions(), ImportRevision: e.Stat.ImportRevision}
+	last := &LastPermissions{Attributes: e.Stat.Attributes.GetPermissions(), ImportRevision: e.Stat.ImportRevision}
+	if e.Stat.PendingPermissions != nil {
+		last.Attributes.RestrictMode(*e.Stat.PendingPermissions)
+	}
+	return last
 }
 
 // recordLastPermissions runs when e leaves its name.
@@ -35,6 +39,9 @@ func (e *Entry) recordLastPermissions(txn *statemachine.Txn) {
 	if e.Stat.Kind == model.KindFile && e.location.Name != "" && (!e.NeedsMetadata || e.Sync.KeepsPermissions) &&
 		txn.ClusterVersion >= 3 {
 		last := e.getLastPermissions()
+		if e.hasActivePermissions() { // The overwrite is abandoned.
+			last.Attributes = e.getAbandonedAttributes().GetPermissions()
+		}
 		last.KeyHash = e.hashWritableKey(txn)
 		kv.SetRecord(txn, makeLastPermissionsKey(GetGeneration(txn), e.Stat.Inode), last)
 	}
@@ -68,16 +75,28 @@ func restrictSavedCopy(
 	if txn.ClusterVersion < 3 {
 		return
 	}
-	var sharedMode uint32
-	if last := findLastPermissions(txn, request.File, winner); last != nil {
+	limit := &Entry{}
+	last := findLastPermissions(txn, request.File, winner)
+	if last != nil {
 		if last.ImportRevision <= request.Base { // Only a chown can have changed these.
-			((protocol.SetUID | protocol.SetGID) &^ request.Mask).Copy(attributes, &last.Attributes)
+			owner := last.Attributes
+			if winner != nil && winner.PendingPermissions.isSavedBy(txn, request) {
+				owner = winner.Stat.GetShownAttributes()
+			}
+			((protocol.SetUID | protocol.SetGID) &^ request.Mask).Copy(attributes, &owner)
 		}
-		if sharedMode = last.Attributes.Mode; attributes.GID != last.Attributes.GID && request.Mask&protocol.SetGID == 0 {
-			sharedMode &= sharedMode&0o7<<3 | 0o7 // The copy's group has only the rights of other users.
-		}
+		limit.Stat.Attributes = last.Attributes
 	}
-	attributes.Mode = restrictCopyMode(txn, attributes.Mode, &Entry{
-		Stat: model.Stat{Attributes: model.Attributes{Mode: sharedMode}},
-	})
+	switch limitMode := &limit.Stat.Attributes.Mode; {
+	case txn.ClusterVersion >= 5 && winner == nil && wasRenamed(txn, request.File.Inode):
+		*limitMode = 0 // Neither its present mode nor the directories that now protect it are known here.
+	case txn.ClusterVersion < 5 && attributes.GID != limit.Stat.Attributes.GID && request.Mask&protocol.SetGID == 0:
+		*limitMode &= *limitMode&0o7<<3 | 0o7 // The copy's group has only the rights of other users.
+	}
+	attributes.Mode = restrictCopyMode(txn, *attributes, limit)
+}
+
+func wasRenamed(reader kv.Reader, inode model.InodeID) bool {
+	forward, _ := getForward(reader, inode)
+	return forward.RemovalReason == RemovalRenamed
 }

@@ -150,6 +150,9 @@ func storeRenamedEntry(txn *statemachine.Txn, directory *Directory, rename *Pend
 	receiveLocks(txn, entry.GetRef(), rename.Locks)
 	settled := *entry
 	settleProvisional(txn, &settled)
+	if settled.hasActivePermissions() {
+		abandonRetiredOverwrite(txn, settled.location)
+	}
 	return entry
 }
 

@@ -311,9 +311,18 @@ func displaceImportedName(txn *statemachine.Txn, directory *Directory, entry *En
 		return
 	}
 	isRead := request.Mode != keytable.ImportListed && request.Mode != keytable.ImportTrusted
-	if isRead && request.Missing&protocol.SetMode == 0 && entry.Stat.Kind == model.KindFile {
-		winner := &Entry{Stat: model.Stat{Attributes: request.Attributes}}
-		entry.Stat.Attributes.Mode = restrictCopyMode(txn, entry.Stat.Attributes.Mode, winner)
+	statedMask := (protocol.SetMode | protocol.SetGID) &^ request.Missing
+	if txn.ClusterVersion < 5 {
+		statedMask &= protocol.SetMode
+	}
+	if isRead && statedMask != 0 && entry.Stat.Kind == model.KindFile {
+		winner := &Entry{Stat: model.Stat{Attributes: entry.Stat.Attributes}}
+		statedMask.Copy(&winner.Stat.Attributes, &request.Attributes)
+		mode := entry.Stat.Attributes.Mode
+		entry.Stat.Attributes.Mode = restrictCopyMode(txn, entry.Stat.Attributes, winner)
+		if statedMask&protocol.SetMode == 0 { // The winner keeps the mode.
+			defer func() { entry.Stat.Attributes.Mode = mode }()
+		}
 	}
 	DisplaceToConflictCopy(txn, directory, entry, CauseObjectWrite)
 }

@@ -121,6 +121,10 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if winner := file.entry; outcome == protocol.OutcomeConflict && winner != nil && winner.hasActivePermissions() &&
+		winner.PendingPermissions.isSavedBy(txn, request) {
+		winner.abandonPendingPermissions(txn, command.Origin.Host)
+	}
 	if request.Unlock != nil {
 		weakenLock(txn, request.File.Inode, *request.Unlock, request.GrantedWaiterID)
 	} else if request.Handover != nil {
@@ -277,7 +281,8 @@ func publishSave(txn *statemachine.Txn, command *SaveCommand, file *resolution, 
 	if !entry.excludesWriter(&command.Origin) {
 		entry.applyExtendedChanges(txn, request)
 	}
-	entry.settlePendingPermissions(txn, retained, request.OwnsOverwrite, func(pending *PendingPermissions) bool {
+	isOwnSave := entry.PendingPermissions.isSavedBy(txn, request)
+	entry.settlePendingPermissions(txn, retained, isOwnSave, func(pending *PendingPermissions) bool {
 		return pending.Overwrite.ID == request.OverwriteID
 	})
 	entry.preparePostponedChanges(txn, request)
@@ -360,17 +365,21 @@ func findDisplacedBase(txn *statemachine.Txn, command *SaveCommand, file *resolu
 	return found, err == nil && found.entry != nil && found.entry.Stat.Revision == 1
 }
 
-// restrictCopyMode returns mode without setuid and setgid, and without the group and other permissions that
-// winner, which may be nil, lacks.
-func restrictCopyMode(txn *statemachine.Txn, mode uint32, winner *Entry) uint32 {
+// restrictCopyMode returns the mode of a copy with attributes without setuid and setgid, and without the access of its
+// group and of other users that winner, which may be nil, denies to them.
+func restrictCopyMode(txn *statemachine.Txn, attributes model.Attributes, winner *Entry) uint32 {
 	const privilegeBits, sharingBits = 0o6000, 0o077
-	if txn.ClusterVersion < 3 {
-		return mode
+	switch {
+	case txn.ClusterVersion < 3:
+		return attributes.Mode
+	case winner == nil:
+	case txn.ClusterVersion < 5:
+		attributes.Mode &^= sharingBits &^ winner.Stat.Attributes.Mode
+	default:
+		attributes.RestrictMode(winner.Stat.Attributes)
+		attributes.RestrictMode(winner.Stat.GetShownAttributes())
 	}
-	if winner != nil {
-		mode &^= sharingBits &^ winner.Stat.Attributes.Mode
-	}
-	return mode &^ privilegeBits
+	return attributes.Mode &^ privilegeBits
 }
 
 // saveConflictCopy stores the base and the writes of a save under another name than that of file.
@@ -380,7 +389,7 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 		preserveDisplacedBase(txn, existing, file.getDisplacement(), request)
 		attributes := existing.entry.Stat.Attributes
 		request.Mask.Copy(&attributes, &request.Attributes)
-		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, restrictCopyMode(txn, attributes.Mode, winner)
+		request.Mask, request.Attributes.Mode = request.Mask|protocol.SetMode, restrictCopyMode(txn, attributes, winner)
 		return existing.entry, publishSave(txn, command, &existing, false)
 	}
 	base := request.BaseSnapshot
