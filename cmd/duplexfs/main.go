@@ -13,6 +13,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/mount/fstab"
 	"duplexfs.dev/duplexfs/internal/mount/fusedev"
+	"duplexfs.dev/duplexfs/internal/platform/config"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
@@ -33,7 +34,8 @@ func main() {
 		stop()
 		err = fstab.RunHelper(os.Args[1:])
 	} else {
-		err = rootCommand.ExecuteContext(ctx)
+		command, commandErr := rootCommand.ExecuteContextC(ctx)
+		err = config.AddSource(commandErr, command.Flags())
 	}
 	stop()
 	if err != nil {

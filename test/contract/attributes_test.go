@@ -25,7 +25,7 @@ func TestPutKeepsPermissionsOfReplacedFile(t *testing.T) {
 		"file-group": "3000", "file-permissions": "malformed",
 	})
 	f.WaitForOutput(f.Hosts[0], "cat partial", "newer")
-	f.RequirePermissions(map[string]string{"plain": "1001:2000 660", "partial": "1001:3000 660", "symlink": "0:0 644"})
+	f.RequirePermissions(map[string]string{"plain": "1001:2000 660", "partial": "1001:3000 600", "symlink": "0:0 644"})
 }
 
 func TestNewKeysInheritFromNearestDirectoryWithOwnPermissions(t *testing.T) {

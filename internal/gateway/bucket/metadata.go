@@ -3,6 +3,7 @@ package bucket
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"math"
 	"mime"
 	"net/http"
@@ -156,10 +157,19 @@ func (m *Metadata) SetAttributes(kind model.Kind, attributes model.Attributes) {
 }
 
 // GetAttributes returns the kind and attributes that the metadata stores. For an absent or malformed
-// item it uses the mode and owner of defaults, and the time of the version.
+// item it uses the mode and owner of defaults, and the time of the version. A malformed mode is private instead.
 func (o *Object) GetAttributes(defaults model.Attributes) (model.Kind, model.Attributes) {
 	user := o.Metadata.User
-	mode := parseUint32(user[permissionsName], 8, defaults.Mode)
+	isMarker := o.Size == 0 && (o.Key == "" || strings.HasSuffix(o.Key, "/"))
+	mode, isValid := parseMode(user[permissionsName])
+	switch {
+	case user[permissionsName] == "":
+		mode = defaults.Mode
+	case !isValid && isMarker:
+		mode = 0o700
+	case !isValid:
+		mode = 0o600
+	}
 	modifyTime := parseTime(user[modifyTimeName], o.LastModified.UnixNano())
 	attributes := model.Attributes{
 		Mode:       mode & 0o7777,
@@ -169,12 +179,33 @@ func (o *Object) GetAttributes(defaults model.Attributes) (model.Kind, model.Att
 		AccessTime: parseTime(user[accessTimeName], modifyTime),
 	}
 	switch {
-	case o.Size == 0 && (o.Key == "" || strings.HasSuffix(o.Key, "/")):
+	case isMarker:
 		return model.KindDirectory, attributes
 	case mode&syscall.S_IFMT == syscall.S_IFLNK && o.Size > 0 && o.Size < syscall.PathMax:
 		return model.KindSymlink, attributes
 	}
 	return model.KindFile, attributes
+}
+
+// parseMode accepts an octal st_mode, with or without its file type and the prefix "0o". The check of the type refuses
+// most decimal values.
+func parseMode(text string) (mode uint32, isValid bool) {
+	number, err := strconv.ParseUint(strings.TrimPrefix(text, "0o"), 8, 16)
+	switch number & syscall.S_IFMT {
+	case 0, syscall.S_IFREG, syscall.S_IFDIR, syscall.S_IFLNK, syscall.S_IFIFO, syscall.S_IFSOCK, syscall.S_IFCHR,
+		syscall.S_IFBLK:
+		return uint32(number), err == nil
+	}
+	return 0, false
+}
+
+// logMalformedMode names an object that GetAttributes makes private.
+func (o *Object) logMalformedMode() {
+	text := o.Metadata.User[permissionsName]
+	if _, isValid := parseMode(text); text != "" && !isValid {
+		slog.Warn("the metadata item "+permissionsName+" is no octal mode, so only the owner gets access",
+			"key", o.Key, "value", text)
+	}
 }
 
 func parseUint32(text string, base int, fallback uint32) uint32 {
@@ -246,6 +277,7 @@ func decodeObject(key string, header headerList) *Object {
 	object.TagCount = int(parseUint32(header.Get("X-Amz-Tagging-Count"), 10, 0))
 	object.Metadata.decodeHeaders(header)
 	object.Metadata.decodeOverflow()
+	object.logMalformedMode()
 	return object
 }
 

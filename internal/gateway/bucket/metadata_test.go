@@ -30,7 +30,19 @@ func TestMalformedAttributesGetDefaults(t *testing.T) {
 	}
 	kind, actual := object.GetAttributes(model.Attributes{Mode: 0o640, UID: 7, GID: 8})
 	require.Equal(t, model.KindFile, kind)
-	require.Equal(t, model.Attributes{Mode: 0o640, UID: 7, GID: 8, ModifyTime: 100e9, AccessTime: 100e9}, actual)
+	require.Equal(t, model.Attributes{Mode: 0o600, UID: 7, GID: 8, ModifyTime: 100e9, AccessTime: 100e9}, actual)
+}
+
+func TestModeIsOctalOrPrivate(t *testing.T) {
+	for text, expected := range map[string]uint32{
+		"0100640": 0o640, "640": 0o640, "0o100640": 0o640, "0o640": 0o640, "": 0o644,
+		"384": 0o600, "33152": 0o600, "-rw-r-----": 0o600, "1000644": 0o600,
+	} {
+		object := Object{ObjectRef: model.ObjectRef{Key: "a"}, Metadata: Metadata{User: map[string]string{}}}
+		object.Metadata.User["file-permissions"] = text
+		_, actual := object.GetAttributes(model.Attributes{Mode: 0o644})
+		require.Equal(t, expected, actual.Mode, text)
+	}
 }
 
 func TestAttributesYieldToExistingMetadata(t *testing.T) {

@@ -10,13 +10,13 @@ import (
 var permissionItems = [...]struct {
 	mask protocol.AttributeMask
 	name string
-	base int
-}{{protocol.SetMode, permissionsName, 8}, {protocol.SetUID, ownerName, 10}, {protocol.SetGID, groupName, 10}}
+}{{protocol.SetMode, permissionsName}, {protocol.SetUID, ownerName}, {protocol.SetGID, groupName}}
 
 // FindMissingAttributes selects the attributes for which GetAttributes uses a default.
 func (m *Metadata) FindMissingAttributes() (missing protocol.AttributeMask) {
 	for _, item := range permissionItems {
-		if text := m.User[item.name]; parseUint32(text, item.base, 0) != parseUint32(text, item.base, 1) {
+		text := m.User[item.name]
+		if text == "" || item.mask != protocol.SetMode && parseUint32(text, 10, 0) != parseUint32(text, 10, 1) {
 			missing |= item.mask
 		}
 	}

@@ -199,7 +199,7 @@ func (c *compound) appendAttribute(reply *oncrpc.Buffer, target *object, number 
 	case nfsv4.FATTR4_FILEID, nfsv4.FATTR4_MOUNTED_ON_FILEID:
 		reply.AppendUint64(uint64(target.handle.inode))
 	case nfsv4.FATTR4_MODE:
-		reply.AppendUint32(stat.Attributes.Mode)
+		reply.AppendUint32(getShownMode(stat))
 	case nfsv4.FATTR4_NUMLINKS:
 		if target.isUnlinked {
 			reply.AppendUint32(0)
@@ -207,9 +207,9 @@ func (c *compound) appendAttribute(reply *oncrpc.Buffer, target *object, number 
 			reply.AppendUint32(1 + uint32(stat.ExtraLinkCount))
 		}
 	case nfsv4.FATTR4_OWNER:
-		reply.AppendString(strconv.FormatUint(uint64(stat.Attributes.UID), 10))
+		reply.AppendString(strconv.FormatUint(uint64(stat.GetShownAttributes().UID), 10))
 	case nfsv4.FATTR4_OWNER_GROUP:
-		reply.AppendString(strconv.FormatUint(uint64(stat.Attributes.GID), 10))
+		reply.AppendString(strconv.FormatUint(uint64(stat.GetShownAttributes().GID), 10))
 	case nfsv4.FATTR4_TIME_ACCESS:
 		appendTime(reply, stat.Attributes.AccessTime)
 	case nfsv4.FATTR4_TIME_METADATA:

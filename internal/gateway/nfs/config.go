@@ -50,6 +50,9 @@ func parseExports(descriptions []string) (exports []*export, err error) {
 		for _, word := range strings.Fields(description) {
 			err = errors.Join(err, parsed.parseWord(word))
 		}
+		if strings.ContainsAny(strings.TrimSpace(description), "\r\n") {
+			err = errors.New("it has several lines; give each export as a value or a list item of its own")
+		}
 		if err == nil && len(parsed.networks) == 0 {
 			err = errors.New("it names no client address")
 		}
@@ -93,6 +96,9 @@ func (e *export) parseNetwork(word string) error {
 	case network != network.Masked():
 		return fmt.Errorf("network %s has bits beyond its length: write %s or %s", word, network.Masked(),
 			network.Addr())
+	}
+	if hasOption := e.prefix != "" || e.isReadOnly || e.trustsRoot || e.acceptsAnyPort; hasOption && len(e.networks) > 0 {
+		return fmt.Errorf("network %s follows an option; an export lists its networks first", word)
 	}
 	e.networks = append(e.networks, network)
 	return nil

@@ -32,6 +32,8 @@ func TestInvalidExportNamesItsCause(t *testing.T) {
 		"10.0.0.0/8 readonly":        `"readonly" is not an address`,
 		"10.0.0.5/8":                 "write 10.0.0.0/8 or 10.0.0.5",
 		"10.0.0.1 prefix=a/../b":     `".." component`,
+		"10.0.0.1\n10.0.0.2":         "has several lines",
+		"10.0.0.1 read-only ::1":     "::1 follows an option",
 		"10.0.0.1 prefix=":           "has an empty",
 		"10.0.0.1 prefix=a prefix=b": "repeats the prefix",
 	} {

@@ -50,8 +50,12 @@ func (u *user) isInGroup(gid uint32) bool { return u.gid == gid || slices.Contai
 
 // getAccess returns the model.Access bits that u has to an inode with stat.
 func (u *user) getAccess(stat *model.Stat) uint32 {
-	switch attributes := &stat.Attributes; {
-	case u.uid == 0 && (stat.Kind == model.KindDirectory || attributes.Mode&0o111 != 0):
+	return u.getAccessByMode(stat.Kind, stat.Attributes) & u.getAccessByMode(stat.Kind, stat.GetShownAttributes())
+}
+
+func (u *user) getAccessByMode(kind model.Kind, attributes model.Attributes) uint32 {
+	switch {
+	case u.uid == 0 && (kind == model.KindDirectory || attributes.Mode&0o111 != 0):
 		return model.AccessRead | model.AccessWrite | model.AccessSearch
 	case u.uid == 0:
 		return model.AccessRead | model.AccessWrite
@@ -73,12 +77,31 @@ func (u *user) checkAccess(stat *model.Stat, access uint32) error {
 
 // checkOpenAccess fails unless u may open a file with attributes. A client must read a program to run it.
 func (u *user) checkOpenAccess(attributes model.Attributes, mode openMode) error {
-	access := u.getAccess(&model.Stat{Attributes: attributes})
+	access := u.getAccessByMode(model.KindFile, attributes)
 	canRead, canWrite := access&(model.AccessRead|model.AccessSearch) != 0, access&model.AccessWrite != 0
 	if mode.hasRead() && !canRead || mode.hasWrite() && !canWrite {
 		return errOpenDenied
 	}
 	return nil
+}
+
+// getShownMode hides setuid and setgid of a file that has come from the bucket. An object client can state any owner
+// and mode, or replace the bytes of a privileged program, and a host can mount without nosuid.
+func getShownMode(stat *model.Stat) uint32 {
+	mode := stat.GetShownAttributes().Mode
+	if stat.Kind == model.KindFile && stat.ImportRevision != 0 {
+		return model.ClearPrivileges(mode)
+	}
+	return mode
+}
+
+// fetchViewStat is the stat of v with the present permissions of its file, for a request that has no open of its own.
+func (c *client) fetchViewStat(v *view) (*model.Stat, error) {
+	_, err := c.core.GetStat(v.file.GetFileRef())
+	if isTimeout(err) {
+		return nil, err
+	}
+	return new(v.file.GetStat()), nil // A file without a name keeps its last permissions.
 }
 
 // checkRemoval applies the sticky bit of directory to its entry with stat. It returns the user who must still own the

@@ -131,6 +131,13 @@ func (c *compound) changeAttributes(change *attributeChange) error {
 	}
 	v := c.client.findView(c.current.handle)
 	isWritten := v != nil && v.file != nil && v.getMode().hasWrite()
+	// The shard checks an owner itself.
+	if v != nil && v.file != nil && c.user.uid != 0 && c.user.uid != c.current.stat.GetShownAttributes().UID {
+		c.current.stat, err = c.client.fetchViewStat(v)
+	}
+	if err != nil {
+		return err
+	}
 	request, err := c.newAttributeRequest(change)
 	if err != nil {
 		return err
@@ -161,12 +168,13 @@ func (c *compound) changeAttributes(change *attributeChange) error {
 func (c *compound) newAttributeRequest(change *attributeChange) (*protocol.SetAttributesRequest, error) {
 	stat, request := c.current.stat, &protocol.SetAttributesRequest{File: c.current.getRef()}
 	needsOwnership := change.mask&protocol.SetPermissions != 0 || change.hasExplicitTime
+	current := stat.GetShownAttributes()
 	var err error
 	switch {
 	case c.user.uid == 0:
-	case c.user.uid == stat.Attributes.UID:
+	case c.user.uid == current.UID:
 		request.RequiredOwner = model.MakeUser(c.user.uid) // Another host can have changed the owner meanwhile.
-		err = change.applyOwnerRules(&c.user, stat.Attributes)
+		err = change.applyOwnerRules(&c.user, current)
 	case needsOwnership:
 		err = errNotOwner
 	default:

@@ -129,7 +129,10 @@ func (c *compound) changeWithoutOpen(v *view, change func(*view) error) error {
 		return c.client.refuseHandle(v.handle, 0)
 	}
 	if v != nil {
-		err = c.user.checkOpenAccess(v.file.GetStat().Attributes, writeMode)
+		stat, err := c.client.fetchViewStat(v)
+		if err == nil {
+			err = c.user.checkAccess(stat, model.AccessWrite)
+		}
 		if err == nil {
 			err = c.changeView(v, change)
 		}

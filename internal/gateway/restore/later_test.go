@@ -131,7 +131,7 @@ func TestRestoreCombinesTheStatedAndTheKeptPermissionsOfAPut(t *testing.T) {
 	}
 	moment := f.MarkTime()
 	const describeFiles = "cd d; stat -c '%n %u:%g %a' both malformed mode new owner"
-	const expected = "both 1002:1001 640\nmalformed 1001:1001 660\nmode 1001:1001 640\nnew 2000:2000 640\nowner " +
+	const expected = "both 1002:1001 640\nmalformed 1001:1001 600\nmode 1001:1001 640\nnew 2000:2000 640\nowner " +
 		"1002:1001 660"
 	require.Equal(t, expected, f.RunScript(0, describeFiles))
 	for _, damage := range []string{"chown 3000:3000 d/*", "rm d/*"} {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -20,6 +21,11 @@ const (
 	// PathVariable is the environment variable that names the configuration file.
 	PathVariable = "DUPLEXFS_CONFIG"
 )
+
+// sourceAnnotation is the annotation of a flag that has the line or the variable of its value.
+const sourceAnnotation = "source"
+
+var flagPattern = regexp.MustCompile(`^--([a-z0-9-]+)`)
 
 // sharedKeys are the top-level keys. They apply to every command that has a flag of that name.
 var sharedKeys = []string{"gateways", "tls-dir"}
@@ -121,7 +127,7 @@ func (f *File) applyFlag(section string, flags *pflag.FlagSet, flag *pflag.Flag)
 			if err := flags.Set(flag.Name, value); err != nil {
 				return fmt.Errorf("%s: %w", variable, err)
 			}
-			return nil
+			return flags.SetAnnotation(flag.Name, sourceAnnotation, []string{variable})
 		}
 	}
 	for _, scope := range scopes {
@@ -152,7 +158,21 @@ func (f *File) applyNode(node *yaml.Node, flags *pflag.FlagSet, flag *pflag.Flag
 			return f.newError(item, "%v", err)
 		}
 	}
-	return nil
+	return flags.SetAnnotation(flag.Name, sourceAnnotation, []string{fmt.Sprintf("%s:%d", f.path, node.Line)})
+}
+
+// AddSource prefixes err with the line or the variable from which Apply has set the flag that its message starts with.
+// The ranges of the values are checked only after Apply.
+func AddSource(err error, flags *pflag.FlagSet) error {
+	if err == nil {
+		return nil
+	}
+	if match := flagPattern.FindStringSubmatch(err.Error()); match != nil {
+		if flag := flags.Lookup(match[1]); flag != nil && flag.Annotations[sourceAnnotation] != nil {
+			return fmt.Errorf("%s: %w", flag.Annotations[sourceAnnotation][0], err)
+		}
+	}
+	return err
 }
 
 func resolveAlias(node *yaml.Node) *yaml.Node {

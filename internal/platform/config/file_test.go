@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -86,4 +87,17 @@ func TestErrorNamesTheCause(t *testing.T) {
 	require.ErrorContains(t, err, "DUPLEXFS_GATEWAY_CACHE_SIZE")
 	_, err = Load(filepath.Join(t.TempDir(), "absent.yaml"), nil)
 	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestErrorOfALaterCheckNamesTheLineOfItsFlag(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "duplexfs.yaml")
+	require.NoError(t, os.WriteFile(path, []byte("gateway:\n  lease: 1s\n"), 0o600))
+	flags := pflag.NewFlagSet("gateway", pflag.ContinueOnError)
+	flags.Duration("lease", 0, "")
+	flags.String("zone", "", "")
+	file, err := Load(path, map[string]*pflag.FlagSet{"gateway": flags})
+	require.NoError(t, err)
+	require.NoError(t, file.Apply("gateway", flags))
+	require.EqualError(t, AddSource(errors.New("--lease is short"), flags), path+":2: --lease is short")
+	require.EqualError(t, AddSource(errors.New("--zone is empty"), flags), "--zone is empty")
 }
