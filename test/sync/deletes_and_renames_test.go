@@ -176,3 +176,38 @@ func renameDuringImport(t *testing.T, failsCheck bool, afterRename func(*e2e.Fix
 	f.RunTool("sync", f.Directory)
 	return f
 }
+
+func TestRenameDoesNotRestoreDeletedObjectWhoseKeyWasWrittenAgain(t *testing.T) {
+	f := e2e.StartMinimalCluster(t)
+	keys := []string{"case/doc", "single"}
+	for _, key := range keys {
+		f.ImportObject(key, "deleted")
+	}
+	f.RunTool("sync", f.Directory)
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	for _, key := range keys {
+		f.DeleteObject(key)
+		f.PutObject(key, "replacement")
+	}
+	f.Hosts[0].RunScript("mv case moved; mv single renamed")
+	f.SetStoreFaults(control.Faults{})
+	f.RunTool("sync", f.Directory)
+	// After a timeout of the check, the deleted bytes are a conflict copy.
+	require.Equal(t, "replacement\nreplacement", f.Hosts[0].RunScript(
+		"find . -type f ! -name '*.conflict-*' -exec sh -c 'cat $0; echo' {} \\;"))
+}
+
+func TestRenameDuringExportDoesNotRestoreDeletedObject(t *testing.T) {
+	f := e2e.StartMinimalCluster(t)
+	f.ImportObject("case/doc", "first")
+	f.RunTool("sync", f.Directory)
+	stalled := control.FeedFaults{Stalled: true}
+	rule := control.Rule{Action: control.Hold, Operations: []string{"PutObject"}, KeyPrefix: f.Bucket.Prefix + "case/doc"}
+	f.SetStoreFaults(control.Faults{Rules: []control.Rule{rule}, Feed: stalled})
+	f.Hosts[0].RunScript("printf second > case/doc")
+	f.WaitForHeldRequests(true)
+	f.DeleteObject("case/doc")
+	require.NoError(t, f.Hosts[0].Rename("case/doc", "renamed"))
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForOutput(f.Hosts[0], "cat *.conflict-*; ls -d renamed 2>/dev/null || true", "second")
+}

@@ -154,7 +154,7 @@ func TestArchivedAndEncryptedObjects(t *testing.T) {
 	require.Equal(t, "4", f.RunScript(0, "stat -c %s archived"))
 	require.Contains(t, f.RunScript(0, "! LC_ALL=C cat archived 2>&1"), "No medium found")
 
-	f.RunScript(0, "echo more >>edited; mv source renamed; echo new >archived")
+	f.RunScript(0, "echo more >>edited; mv source renamed; rm archived; echo new >archived")
 	f.RequireCommand("drain")
 	delete(encryption, "x-amz-storage-class")
 	// New bytes get no storage class with a minimum duration.

@@ -5,7 +5,6 @@ import (
 	"crypto/md5"
 	"encoding/xml"
 	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -108,17 +107,16 @@ func (c *Client) deleteAndVerify(ctx context.Context, key string, condition Cond
 		isBelowMarker = version.Version == marker
 		return true
 	})
-	if err == nil && hasShadowedVersion {
-		if err = c.removeVersion(ctx, key, marker); err == nil {
-			return "", stale
-		} else if isRefused(err) {
-			return marker, nil // the audit of the hidden version's event restores it
-		}
+	if err == nil && hasShadowedVersion && c.removeVersion(ctx, key, marker) == nil {
+		return "", stale
 	}
-	if err != nil {
-		return "", newTransportError(c.newRequest(deleteObject, key), true, fmt.Errorf("verify the delete: %w", err))
-	}
-	return marker, nil
+	return marker, nil // After a failure, the audit of a hidden version's event restores it.
+}
+
+// HasConditionalDelete returns Capabilities.ConditionalDelete, or false before the probe.
+func (c *Client) HasConditionalDelete() bool {
+	capabilities, _ := c.GetCapabilities()
+	return capabilities.ConditionalDelete
 }
 
 // RemoveReservedVersion permanently deletes a version of a key under ReservedPrefix.

@@ -118,6 +118,9 @@ func (c *connection) exchange(
 	ctx context.Context, request *request, timeout time.Duration, hedge *hedge,
 ) (*response, error) {
 	c.socket.beginExchange(ctx, hedge, timeout)
+	if request.operation.canReportProgress() {
+		c.socket.progressTimeout = timeout
+	}
 	// A server may refuse a request and close before it has read the body, so a response is
 	// read even after a write error.
 	writeErr := c.writeRequest(request)

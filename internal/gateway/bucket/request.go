@@ -42,6 +42,11 @@ type operation struct {
 	duration       prometheus.Observer
 }
 
+// canReportProgress reports whether S3 can send the status 200 first, and then whitespace for minutes until the result.
+func (o *operation) canReportProgress() bool {
+	return o == copyObject || o == uploadPartCopy || o == completeUpload
+}
+
 func newRetriedOperation(name, method string, notFoundCode status.Code) *operation {
 	return &operation{name, method, notFoundCode, false, requestSeconds.WithLabelValues(name)}
 }

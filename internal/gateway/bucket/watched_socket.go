@@ -20,6 +20,8 @@ type watchedSocket struct {
 	ctx      context.Context
 	hedge    *hedge
 	deadline time.Time
+	// progressTimeout, if not 0, is the time from each received byte to the deadline.
+	progressTimeout time.Duration
 	// stopWatch is nil until startWatch.
 	stopWatch func() bool
 }
@@ -44,7 +46,7 @@ func (s *watchedSocket) startWatch() bool {
 // endExchange reports whether the socket can serve another exchange.
 func (s *watchedSocket) endExchange() (isReusable bool) {
 	isReusable = s.stopWatch == nil || s.stopWatch()
-	s.ctx, s.hedge, s.stopWatch = nil, nil, nil
+	s.ctx, s.hedge, s.stopWatch, s.progressTimeout = nil, nil, nil, 0
 	_ = s.SetDeadline(time.Time{}) // Its expiry would wake the process.
 	return isReusable
 }
@@ -53,9 +55,20 @@ func (s *watchedSocket) endExchange() (isReusable bool) {
 func (s *watchedSocket) Read(destination []byte) (int, error) {
 	count, err := s.TCPConn.Read(destination)
 	if errors.Is(err, os.ErrDeadlineExceeded) && s.startWatch() {
-		return s.TCPConn.Read(destination)
+		count, err = s.TCPConn.Read(destination)
+	}
+	if count > 0 && s.progressTimeout > 0 {
+		s.extendDeadline()
 	}
 	return count, err
+}
+
+func (s *watchedSocket) extendDeadline() {
+	s.startWatch()
+	_ = s.SetDeadline(time.Now().Add(s.progressTimeout))
+	if s.ctx.Err() != nil { // The watch can have set its deadline first.
+		_ = s.SetDeadline(time.Unix(1, 0))
+	}
 }
 
 // Write implements net.Conn. net.Buffers bypasses it, so its caller must call startWatch first.

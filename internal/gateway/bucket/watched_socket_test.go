@@ -49,3 +49,26 @@ func TestExchangeOverTLSOutlastsTheWatchDelayButNotItsTimeoutOrContext(t *testin
 	require.ErrorIs(t, err, context.Canceled)
 	require.Empty(t, pool.idle)
 }
+
+func TestWhitespaceExtendsTheTimeoutOfACompletion(t *testing.T) {
+	const timeout, spaceInterval = 4 * time.Second, 50 * time.Millisecond
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		for end := time.Now().Add(timeout + 2*spaceInterval); time.Now().Before(end); time.Sleep(spaceInterval) {
+			_, _ = io.WriteString(writer, " ")
+			_ = http.NewResponseController(writer).Flush()
+		}
+		_, _ = io.WriteString(writer, "result")
+	}))
+	defer server.Close()
+	address, err := url.Parse(server.URL)
+	require.NoError(t, err)
+	pool := &connectionPool{dialer: dialer{address: address}}
+	defer pool.closeIdle()
+	connection, err := pool.acquire(t.Context(), nil)
+	require.NoError(t, err)
+	defer pool.release(connection)
+	connection.head = []byte("POST / HTTP/1.1\r\nHost: store\r\n\r\n")
+	response, err := connection.exchange(t.Context(), &request{operation: completeUpload}, timeout, nil)
+	require.NoError(t, err)
+	require.Contains(t, string(response.body), "result")
+}

@@ -92,7 +92,7 @@ func (s *Service) uploadInParts(
 		return model.ObjectRef{}, err
 	}
 	written, err := s.completeUpload(ctx, upload, multipart, plans)
-	if err != nil {
+	if err != nil && !bucket.IsOutcomeUnknown(err) { // An abort could end a completion that only takes long.
 		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 		defer cancel()
 		if err := multipart.Abort(abortContext); err != nil {

@@ -29,6 +29,7 @@ var (
 	errNoSuchKey       = status.Errorf(status.NotFound, "no such key")
 	errConditionFailed = bucket.NewRefusalError(status.Stale, "the condition failed")
 	errThrottled       = bucket.NewRefusalError(status.Overloaded, "throttled")
+	errArchived        = status.Errorf(status.Archived, "the version is archived")
 	errTimeout         = bucket.NewTimeoutError("the write timed out")
 )
 
@@ -48,6 +49,8 @@ type modelVersion struct {
 	precedesRefusedDelete bool
 	// exportTime is when a gateway write first made the bytes current at the key, or 0.
 	exportTime time.Duration
+	// isArchived makes each read and copy of the version fail.
+	isArchived bool
 }
 
 // modelBucket implements engine.Store with the semantics of Amazon S3.
@@ -65,6 +68,8 @@ type modelBucket struct {
 	uploadKeys    []string
 	requestCounts map[string]int
 	clockOffset   time.Duration
+	// ignoresDeleteConditions makes each delete of the gateway unconditional.
+	ignoresDeleteConditions bool
 }
 
 func newModelBucket(w *world) *modelBucket {
@@ -141,10 +146,18 @@ func (*modelBucket) ConfirmObject(context.Context, *bucket.Object) error { retur
 // ReadRange returns a hash of the ETag, which stands for the bytes.
 func (b *modelBucket) ReadRange(_ context.Context, source *model.ObjectRef, _ uint64, destination []byte) error {
 	return b.serveRequest("GET", func() error {
+		if b.isArchived(source) {
+			return errArchived
+		}
 		digest := sha256.Sum256([]byte(trimPartCount(source.ETag)))
 		copy(destination, digest[:])
 		return nil
 	})
+}
+
+func (b *modelBucket) isArchived(object *model.ObjectRef) bool {
+	version := b.findVersion(object.Key, object.Version)
+	return version != nil && version.isArchived
 }
 
 func (b *modelBucket) ScanHistory(_ context.Context, key string, visit func(*bucket.Version) bool) error {
@@ -204,6 +217,9 @@ func (b *modelBucket) listPage(query bucket.VersionsRequest, onlyCurrent bool) (
 }
 
 func (b *modelBucket) Upload(_ context.Context, upload *content.Upload) (model.ObjectRef, error) {
+	if object := upload.Snapshot.Extents.FindObject(); object != nil && b.isArchived(object) {
+		return model.ObjectRef{}, errArchived
+	}
 	token := b.readToken(upload.Snapshot.Extents)
 	etag, startCount := b.world.oracle.getETag(token), math.MaxInt
 	if b.world.exportsInParts && token != "" {
@@ -248,7 +264,8 @@ func (b *modelBucket) writeConditionally(
 	apply := func() error {
 		current := b.findVersion(key, "")
 		isOutranked := len(b.histories[key]) > 0 && b.histories[key][0].number > startCount
-		if isOutranked || current == nil && condition.ETag != "" || current != nil && current.ETag != condition.ETag {
+		isFailed := current == nil && condition.ETag != "" || current != nil && current.ETag != condition.ETag
+		if isOutranked || isFailed && (etag != "" || !b.ignoresDeleteConditions) {
 			if etag == "" {
 				b.recordRefusedDelete(key, condition.ETag)
 			}
@@ -341,6 +358,8 @@ func (*modelBucket) CanReorderWrites() bool { return false }
 func (*modelBucket) ListsVersionsByStart() (bool, error) { return false, nil }
 
 func (*modelBucket) IfMatchNeedsObject() bool { return true }
+
+func (b *modelBucket) HasConditionalDelete() bool { return !b.ignoresDeleteConditions }
 
 func (b *modelBucket) GetTime() time.Time { return time.Unix(0, int64(b.world.now+b.clockOffset)) }
 

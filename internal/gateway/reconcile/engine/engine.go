@@ -33,6 +33,7 @@ type Store interface {
 	CanReorderWrites() bool
 	ListsVersionsByStart() (bool, error)
 	IfMatchNeedsObject() bool
+	HasConditionalDelete() bool
 	Upload(ctx context.Context, upload *content.Upload) (model.ObjectRef, error)
 	Delete(ctx context.Context, key string, condition bucket.Condition) (model.VersionID, error)
 }

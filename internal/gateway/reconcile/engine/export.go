@@ -92,7 +92,10 @@ func (e *Engine) exportEntry(ctx context.Context, key *Key) error {
 		if state.Record.HasRecentWrite && e.Clock.Now() < key.SettleTime {
 			return ErrWritePending
 		}
-		err = e.checkMarkerWrite(ctx, state, source)
+		err = e.checkCopiedBase(ctx, state)
+		if err == nil {
+			err = e.checkMarkerWrite(ctx, state, source)
+		}
 		if err != nil {
 			return err
 		}

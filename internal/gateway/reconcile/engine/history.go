@@ -118,7 +118,10 @@ func (e *Engine) findOutcome(ctx context.Context, state keyState) (*keytable.Out
 	}
 	outcome := &keytable.Outcome{}
 	if intent.IsDelete() {
-		outcome.CandidateMarkers = findDeleteMarkers(history, known.ETag)
+		outcome.CandidateMarkers, err = e.findCandidateMarkers(ctx, state, history)
+		if err != nil {
+			return nil, err
+		}
 	} else {
 		candidates := slices.DeleteFunc(history, func(item historyItem) bool {
 			return item.Size != intent.Size || item.ID == known.ID && item.ID != bucket.NullVersion
@@ -132,6 +135,30 @@ func (e *Engine) findOutcome(ctx context.Context, state keyState) (*keytable.Out
 	return outcome, nil
 }
 
+// findCandidateMarkers returns the markers in history that the delete of state can have created. Unless the store has
+// evaluated its condition, that is each of them.
+func (e *Engine) findCandidateMarkers(
+	ctx context.Context, state keyState, history []historyItem,
+) ([]model.VersionID, error) {
+	known := state.Record.GetCurrent()
+	conditional, all := findDeleteMarkers(history, known.ETag), findDeleteMarkers(history, anyETag)
+	if state.refusedNonce == state.Record.Intent.Nonce || len(all) == len(conditional) {
+		return conditional, nil
+	}
+	if !e.Store.HasConditionalDelete() {
+		return all, nil
+	}
+	// Amazon S3 refuses the condition for an object that the gateway may not read.
+	object, err := e.headListedObject(ctx, state.Name, known.ID)
+	if object != nil && object.Refusal != nil {
+		return all, nil
+	}
+	return conditional, err
+}
+
+// anyETag is the condition of an unconditional delete.
+const anyETag = "*"
+
 // findDeleteMarkers returns the markers that a delete with the condition etag can have created. If an
 // object client created one instead, the audit can make a needless conflict copy, which loses no data.
 func findDeleteMarkers(history []historyItem, etag string) (markers []model.VersionID) {
@@ -140,7 +167,7 @@ func findDeleteMarkers(history []historyItem, etag string) (markers []model.Vers
 		switch {
 		case item.isMarker:
 			above = item.ID
-		case item.ETag == etag && above != "":
+		case (item.ETag == etag || etag == anyETag) && above != "":
 			markers, above = append(markers, above), ""
 		case !isMultipartETag(item.ETag): // a multipart upload can have completed after the marker above it
 			above = ""

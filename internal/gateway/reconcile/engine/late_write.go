@@ -78,7 +78,7 @@ func (e *Engine) canLateDeleteShadow(
 	ctx context.Context, state keyState, marker model.VersionID, version keytable.Version,
 ) (bool, error) {
 	deletes := slices.DeleteFunc(slices.Clone(state.Record.Abandoned), func(write keytable.AbandonedWrite) bool {
-		return write.DeletedETag == "" || write.DeletedETag != version.ETag && !isMultipartETag(version.ETag)
+		return !e.canDeleteRemove(state, &write, version.ETag) && (write.DeletedETag == "" || !isMultipartETag(version.ETag))
 	})
 	if len(deletes) == 0 || state.Record.History.HasMarker(marker) {
 		return false, nil
@@ -87,7 +87,7 @@ func (e *Engine) canLateDeleteShadow(
 	newer := history[:max(findHistoryIndex(history, marker), 0)]
 	return slices.ContainsFunc(deletes, func(write keytable.AbandonedWrite) bool {
 		isMarkerOlder := slices.ContainsFunc(newer, func(item historyItem) bool { return write.IsDeleteOf(item.ID) })
-		return !isMarkerOlder && slices.Contains(findDeleteMarkers(history, write.DeletedETag), marker)
+		return !isMarkerOlder && slices.Contains(findDeleteMarkers(history, e.getCondition(state, &write)), marker)
 	}), err
 }
 
@@ -105,7 +105,25 @@ func (e *Engine) canBeLateDelete(ctx context.Context, state keyState) (bool, err
 			return false, err
 		}
 	}
-	return state.Record.HasAbandonedDelete(deleted.ETag), err
+	return slices.ContainsFunc(state.Record.Abandoned, func(write keytable.AbandonedWrite) bool {
+		return e.canDeleteRemove(state, &write, deleted.ETag)
+	}), err
+}
+
+// canDeleteRemove reports whether write is a delete that can still remove an object with etag.
+func (e *Engine) canDeleteRemove(state keyState, write *keytable.AbandonedWrite, etag string) bool {
+	condition := e.getCondition(state, write)
+	return etag != "" && (condition == etag || condition == anyETag)
+}
+
+// getCondition returns the ETag that the store requires for write, or "" if that is no delete. On a store without
+// conditional deletes it is anyETag for 10 to 20 minutes. Without that bound, each later delete by an object client
+// would leave a conflict copy.
+func (e *Engine) getCondition(state keyState, write *keytable.AbandonedWrite) string {
+	if write.DeletedETag != "" && !e.Store.HasConditionalDelete() && state.Generation < write.ExpiryGeneration {
+		return anyETag
+	}
+	return write.DeletedETag
 }
 
 // examineVersion returns a version of the key, or nil, and whether it is an abandoned write.
@@ -141,10 +159,7 @@ func (e *Engine) isRetryBelowLateWrite(
 // and fails with errChanged.
 func (e *Engine) importHiddenChange(ctx context.Context, state keyState) error {
 	known := state.Record.GetCurrent()
-	canRestoreETag := func(write keytable.AbandonedWrite) bool {
-		return write.DeletedETag == "" && (write.Size == nil || *write.Size == known.Size)
-	}
-	if !known.Exists() || !slices.ContainsFunc(state.Record.Abandoned, canRestoreETag) {
+	if !canRestoreETag(&state.Record) {
 		return nil
 	}
 	current, err := e.headListedObject(ctx, state.Name, "")
@@ -152,4 +167,12 @@ func (e *Engine) importHiddenChange(ctx context.Context, state keyState) error {
 		return err
 	}
 	return cmp.Or(e.ImportKey(ctx, state.Key, Hints{IsForced: true}), errChanged)
+}
+
+// canRestoreETag reports whether an abandoned write of record can have the bytes of its last known version.
+func canRestoreETag(record *keytable.Record) bool {
+	known := record.GetCurrent()
+	return known.Exists() && slices.ContainsFunc(record.Abandoned, func(write keytable.AbandonedWrite) bool {
+		return write.DeletedETag == "" && (write.Size == nil || *write.Size == known.Size)
+	})
 }

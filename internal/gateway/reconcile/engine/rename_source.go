@@ -42,10 +42,34 @@ func (e *Engine) ImportDeletesOfSource(ctx context.Context, location model.Locat
 	if _, err := e.GetCurrentDirectory(ctx, location.Directory); err != nil {
 		return nil, err
 	}
-	if current, err := e.headListedObject(ctx, source.Key, ""); current != nil || err != nil {
+	current, err := e.headListedObject(ctx, source.Key, "")
+	if err != nil || isVersion(current, source) {
 		return nil, err
 	}
-	return nil, e.importIfDifferent(ctx, source.Key, false)
+	return nil, e.importDeleteOf(ctx, source, current != nil)
+}
+
+// importDeleteOf imports the key of source, which is not its current version, if a delete has followed source.
+// hasObject says whether the key has a current version. A PUT alone stays at its key. The import waits for a write
+// in progress, and a caller that cannot wait leaves the check to the move.
+func (e *Engine) importDeleteOf(ctx context.Context, source *model.ObjectRef, hasObject bool) error {
+	reply, err := e.getRecord(ctx, source.Key)
+	if err != nil {
+		return err
+	}
+	base := reply.Record.GetCurrent()
+	isDeleted := base.Exists()
+	if hasObject && isDeleted {
+		history, err := e.readHistory(ctx, source.Key, base.ID)
+		if err != nil {
+			return err
+		}
+		isDeleted = slices.ContainsFunc(history, func(item historyItem) bool { return item.isMarker })
+	}
+	if !isDeleted {
+		return nil
+	}
+	return e.ImportKeys(ctx, []KeyHints{forceKey(source.Key)})
 }
 
 func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*bucketsync.RenameCheck, error) {
@@ -59,13 +83,13 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*b
 	} else if page.IsTruncated {
 		return nil, e.deferDeleteCheck(ctx, directory)
 	}
-	isListed := make(map[string]bool, len(page.Versions))
+	etagByKey := make(map[string]string, len(page.Versions))
 	for index := range page.Versions {
-		isListed[page.Versions[index].Key] = true
+		etagByKey[page.Versions[index].Key] = page.Versions[index].ETag
 	}
 	check := &bucketsync.RenameCheck{ID: max(e.GenerateNonce(), 1), Directory: root, Prefix: directory.Prefix}
-	unvisitedKeys := maps.Clone(isListed)
-	var missingKeys []string
+	unvisitedKeys := maps.Clone(etagByKey)
+	var replaced []*model.ObjectRef
 	for ids, index := []model.InodeID{root}, 0; index < len(ids); index++ {
 		summaries, err := bucketsync.ListSummaries.Call(ctx, e.Caller, ids[index].Home(), &bucketsync.SummaryQuery{
 			Directory: ids[index], Limit: maxRenameCheckCount,
@@ -79,13 +103,14 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*b
 			}
 			if source := entry.Sync.Source; entry.Stat.Kind == model.KindDirectory {
 				ids = append(ids, entry.Stat.Inode)
-			} else if source != nil && strings.HasPrefix(source.Key, directory.Prefix) && !isListed[source.Key] {
-				missingKeys = append(missingKeys, source.Key)
-			} else if source != nil {
+			} else if source != nil && strings.HasPrefix(source.Key, directory.Prefix) {
 				delete(unvisitedKeys, source.Key)
+				if etagByKey[source.Key] != source.ETag {
+					replaced = append(replaced, source)
+				}
 			}
 		}
-		if max(len(ids), len(summaries.Entries), len(missingKeys), len(check.VisitedInodes)/2) >= maxRenameCheckCount {
+		if max(len(ids), len(summaries.Entries), len(replaced), len(check.VisitedInodes)/2) >= maxRenameCheckCount {
 			if err := e.deferDeleteCheck(ctx, directory); err != nil {
 				return nil, err
 			}
@@ -99,9 +124,9 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*b
 			check.ListedKeyHashes = append(check.ListedKeyHashes, xxhash.Sum64String(key))
 		}
 	}
-	return check, e.runConcurrently(ctx, len(missingKeys), metadataConcurrency,
+	return check, e.runConcurrently(ctx, len(replaced), metadataConcurrency,
 		func(ctx context.Context, index int) error {
-			return e.importIfDifferent(ctx, missingKeys[index], false)
+			return e.importDeleteOf(ctx, replaced[index], etagByKey[replaced[index].Key] != "")
 		})
 }
 
@@ -133,13 +158,14 @@ func (e *Engine) IsDeletedBeforeRename(ctx context.Context, source *namespace.Ex
 	return isDeleted, err
 }
 
-// checkFormerKey is IsDeletedBeforeRename. It also returns the current version of that key, if it has read one.
+// checkFormerKey is IsDeletedBeforeRename. It also returns the moved version, if it has read that.
 func (e *Engine) checkFormerKey(ctx context.Context, source *namespace.ExportSource) (*bucket.Object, bool, error) {
 	if len(source.RenameTimes) == 0 {
 		return nil, false, nil
 	}
-	current, err := e.headListedObject(ctx, source.Sync.GetMovedObject().Key, "")
-	if current != nil || err != nil {
+	former := source.Sync.GetMovedObject()
+	current, err := e.headListedObject(ctx, former.Key, "")
+	if isVersion(current, former) || err != nil {
 		return current, false, err
 	}
 	isDeleted, err := e.hasDeleteBeforeRename(ctx, source)

@@ -9,6 +9,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -67,9 +68,25 @@ func (e *Engine) storeRetainedCopy(ctx context.Context, record *namespace.Retain
 	return err
 }
 
+// checkCopiedBase precedes a write over the base of state. It fails if a copy needs that version and the store has
+// archived it. A noncurrent version could expire before anybody restores it.
+func (e *Engine) checkCopiedBase(ctx context.Context, state keyState) error {
+	base := state.Record.Base
+	if !state.Record.IsBaseCopied || base.Size == 0 {
+		return nil
+	}
+	err := e.Store.ReadRange(ctx, base.MakeRef(state.Name), 0, make([]byte, 1))
+	if status.Is(err, status.Archived) {
+		return status.Errorf(status.Archived, "the object %q needs a copy before it is replaced: %v", state.Name, err)
+	}
+	if bucket.IsTransient(err) {
+		return err
+	}
+	return nil // The export of the copy reports any other failure.
+}
+
 // storeReadableBytes follows an upload of record that failed with uploadErr. It leaves holes for the versions that a
-// client has permanently deleted, or that the store has archived. Nobody would restore those for a copy that no
-// directory shows, so it would stay stuck for ever.
+// client has permanently deleted. A copy with archived bytes waits for their restore, unless it has bytes of a save.
 func (e *Engine) storeReadableBytes(ctx context.Context, record *namespace.RetainedCopy, uploadErr error) error {
 	snapshot := &record.Source.Snapshot
 	isUnreadable := func(extent model.Extent) bool { return extent.Object != nil }
@@ -80,7 +97,8 @@ func (e *Engine) storeReadableBytes(ctx context.Context, record *namespace.Retai
 		}
 		isUnreadable = deleted.HasExtent
 	}
-	if !slices.ContainsFunc(snapshot.Extents, isUnreadable) {
+	hasSavedBytes := slices.ContainsFunc(snapshot.Extents, func(extent model.Extent) bool { return extent.Object == nil })
+	if !slices.ContainsFunc(snapshot.Extents, isUnreadable) || status.Is(uploadErr, status.Archived) && !hasSavedBytes {
 		return uploadErr // A missing chunk can return with its node.
 	}
 	slog.Warn("a retained copy omits the bytes of a deleted or archived version",

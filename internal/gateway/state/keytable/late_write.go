@@ -22,7 +22,7 @@ func (r *Record) GetCurrent() Version {
 // IsUnreferenced reports whether no inode depends on the key.
 func (r *Record) IsUnreferenced() bool { return r.Released || !r.Base.Exists() }
 
-func (r *Record) abandonWrite(intent *Intent) {
+func (r *Record) abandonWrite(txn *statemachine.Txn, intent *Intent, outcome *Outcome) {
 	write := AbandonedWrite{Nonce: intent.Nonce, Size: &intent.Size}
 	if intent.IsDelete() {
 		write = AbandonedWrite{DeletedETag: r.GetCurrent().ETag, DeletedVersion: hashVersion(r.GetCurrent().ID)}
@@ -30,6 +30,13 @@ func (r *Record) abandonWrite(intent *Intent) {
 	}
 	if !r.HasAbandonedDelete(write.DeletedETag) {
 		r.Abandoned = appendBounded(r.Abandoned, write, maxAbandonedCount)
+	}
+	if intent.IsDelete() && !outcome.Applied && txn.ClusterVersion >= 5 {
+		for index := range r.Abandoned {
+			if other := &r.Abandoned[index]; other.DeletedETag == write.DeletedETag {
+				other.ExpiryGeneration = getGeneration(txn) + 2
+			}
+		}
 	}
 }
 

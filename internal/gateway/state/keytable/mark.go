@@ -42,6 +42,10 @@ func applyNotices(txn *statemachine.Txn, batch *NoticeBatch) {
 			correctBase(txn, record, notice)
 			continue
 		}
+		if notice.Copied != "" {
+			recordCopy(txn, record, notice)
+			continue
+		}
 		if notice.AwaitsSuccessor {
 			record.advanceSuccessor(notice.Released, SuccessorAwaited)
 		}
@@ -68,6 +72,20 @@ func applyNotices(txn *statemachine.Txn, batch *NoticeBatch) {
 	}
 	if len(moved) > 0 {
 		txn.Emit(MoveMarked{moved})
+	}
+}
+
+// AnnounceCopy precedes the notices of a change that replaces object, whose bytes a new copy needs.
+func AnnounceCopy(txn *statemachine.Txn, object *model.ObjectRef) {
+	if txn.ClusterVersion >= 5 {
+		SendNotices(txn, Notice{Key: object.Key, Copied: object.Version})
+	}
+}
+
+func recordCopy(txn *statemachine.Txn, record *Record, notice *Notice) {
+	if record.Base.ID == notice.Copied {
+		record.IsBaseCopied = true
+		putRecord(txn, notice.Key, record)
 	}
 }
 

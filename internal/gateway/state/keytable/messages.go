@@ -261,6 +261,9 @@ type Notice struct {
 	Corrected *Version
 	// HasDirectoryRecord sets Mark.MayHaveDirectoryRecord.
 	HasDirectoryRecord bool
+	// Copied is a version whose bytes a new conflict copy or retained copy needs. The Notice then has no other field but
+	// Key.
+	Copied model.VersionID
 }
 
 // NoticeBatch is the payload of the message that carries notices.

@@ -1396,8 +1396,8 @@ func (z MarkQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Directory.MarshalMsg(o)
@@ -1437,6 +1437,11 @@ func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasDirectoryRecord)
+	o, err = z.Copied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Copied")
+		return
+	}
 	return
 }
 
@@ -1563,6 +1568,14 @@ func (z *Notice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Copied.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1589,7 +1602,7 @@ func (z *Notice) Msgsize() (s int) {
 	} else {
 		s += z.Corrected.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + z.Copied.Msgsize()
 	return
 }
 

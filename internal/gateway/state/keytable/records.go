@@ -54,6 +54,8 @@ type Record struct {
 	HasRecentWrite bool
 	// FormerSave is set from a recovery until the key's next import or export.
 	FormerSave *FormerSave
+	// IsBaseCopied means that Base was the Copied of a Notice. It stays current while the store cannot copy it.
+	IsBaseCopied bool
 }
 
 // FormerSave is an exported save whose entry a recovery has discarded. A write can still replace it within its race
@@ -204,6 +206,9 @@ type AbandonedWrite struct {
 	Size *uint64
 	// DeletedVersion is the hash of the version that the first delete with DeletedETag meant to delete, or 0.
 	DeletedVersion uint64
+	// ExpiryGeneration is set for a delete that the history did not show. Until then, a store that ignores the condition
+	// is assumed to be able to apply it to any version.
+	ExpiryGeneration uint64
 }
 
 // ExportedSave says when the bytes of a save became visible at a key, so that an object write that can

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AbandonedWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendString(o, z.DeletedETag)
 	if z.Size == nil {
@@ -19,6 +19,7 @@ func (z *AbandonedWrite) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, *z.Size)
 	}
 	o = msgp.AppendUint64(o, z.DeletedVersion)
+	o = msgp.AppendUint64(o, z.ExpiryGeneration)
 	return
 }
 
@@ -74,6 +75,14 @@ func (z *AbandonedWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExpiryGeneration, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiryGeneration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -94,7 +103,7 @@ func (z *AbandonedWrite) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1306,8 +1315,8 @@ func (z *Owner) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Base.ID.MarshalMsg(o)
@@ -1435,6 +1444,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsBaseCopied)
 	return
 }
 
@@ -1848,6 +1858,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsBaseCopied, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsBaseCopied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1918,6 +1936,7 @@ func (z *Record) Msgsize() (s int) {
 	} else {
 		s += z.FormerSave.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -168,7 +168,7 @@ func (r *Record) setBase(version Version) {
 	}
 	r.setLate(nil)
 	r.resolveImportedVersion()
-	r.Base, r.Save = version, nil
+	r.Base, r.Save, r.IsBaseCopied = version, nil, false
 	r.Released, r.IsUnlinked, r.Owner, r.Successor = false, false, nil, SuccessorUnknown
 }
 
@@ -185,7 +185,7 @@ func finishWrite(txn *statemachine.Txn, key string, record *Record, outcome *Out
 		record.History = &History{}
 	}
 	if outcome.IsAbandoned {
-		record.abandonWrite(intent)
+		record.abandonWrite(txn, intent, outcome)
 	}
 	if !outcome.Applied {
 		return exports

@@ -231,6 +231,7 @@ func (w *ObjectWrite) preserve(txn *statemachine.Txn, directory *Directory, name
 		Stat:    model.Stat{Kind: w.Kind, Attributes: w.Attributes, Size: w.Object.Size},
 		Extents: model.Extents{{Length: w.Object.Size, Object: w.Object}},
 	}
+	keytable.AnnounceCopy(txn, w.Object)
 	duplicate := createConflictCopy(txn, directory, name, content, BucketAuthor, CauseUnseenObject)
 	recordObjectCopy(txn, directory, w.Object, duplicate)
 	duplicate.Sync.Replaced, duplicate.NeedsMetadata, w.Object = w.Object, w.NeedsMetadata, nil

@@ -71,6 +71,9 @@ func retainContent(txn *statemachine.Txn, directory *Directory, name string, sou
 	for _, ref := range subtractChunks(source.Snapshot.Extents, nil) {
 		chunkref.Retain(txn, ref)
 	}
+	if object := source.Sync.Source; object != nil && cause == CauseUnreadObject {
+		keytable.AnnounceCopy(txn, object)
+	}
 	record := &RetainedCopy{Key: key, Conflict: conflict, Directory: directory.ID, Source: *source}
 	kv.SetRecord(txn, makeRetainedCopyKey(key), record)
 	keytable.SendNotices(txn, keytable.Notice{Key: key})
