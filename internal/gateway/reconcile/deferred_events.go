@@ -10,9 +10,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
-	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
-	"duplexfs.dev/duplexfs/internal/platform/version"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
@@ -59,21 +57,11 @@ func (t *term) startEvents(keys []engine.KeyHints) *hintCall {
 	return call
 }
 
-// enableDeleteBound reports whether the cluster version permits a bucketsync.DeleteBound.
-func (t *term) enableDeleteBound() bool {
-	isPermitted := version.GetActive() >= 5
-	if isPermitted {
-		t.engine.SkippedDeletes.EnableStorage()
-	}
-	return isPermitted
-}
-
 func (t *term) storeDeleteBound(ctx context.Context) error {
-	for !t.enableDeleteBound() {
-		if err := clock.Sleep(ctx, time.Second); err != nil {
-			return err
-		}
+	if err := awaitClusterVersion(ctx, 5); err != nil {
+		return err
 	}
+	t.engine.SkippedDeletes.EnableStorage()
 	return t.engine.StoreDeleteBound(ctx, t.leader.Shard)
 }
 

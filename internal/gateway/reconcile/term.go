@@ -17,6 +17,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
@@ -79,6 +80,7 @@ type term struct {
 	walksPending        trigger
 	emptyChecksPending  trigger
 	renameChecksPending trigger
+	correctionsPending  trigger
 }
 
 func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
@@ -88,7 +90,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 		service: s, leader: leader, engine: *s.engine,
 		marksPending: [...]trigger{newTrigger(), newTrigger()}, walksPending: newTrigger(), emptyChecksPending: newTrigger(),
 	}
-	t.renameChecksPending = newTrigger()
+	t.renameChecksPending, t.correctionsPending = newTrigger(), newTrigger()
 	t.scanPacer.idleLimiter, t.scanPacer.isFeedStale = s.idleScanLimiter, s.health.Feed.IsStale
 	t.scanPacer.noteReason() // the previous leader can have had one
 	exportContext, cancelExports := context.WithCancel(context.WithoutCancel(ctx))
@@ -99,7 +101,9 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	t.engine.PrefetchSuccessor = s.store.content.PrefetchSuccessor
 	t.engine.Term, t.engine.TermStart = leader.Term, clock.Now()
 	t.engine.SkippedDeletes, t.deferredEvents = engine.NewSkippedDeletes(s.bucket.GetTime()), t.newDeferredEvents()
-	t.enableDeleteBound()
+	if version.GetActive() >= 5 {
+		t.engine.SkippedDeletes.EnableStorage()
+	}
 	t.engine.ApplyTransition = func(_ context.Context, transition keytable.Transition) (bool, error) {
 		var interval time.Duration
 		if t.scheduler.canPace(transition.Key) {
@@ -140,6 +144,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.setRaceWindow) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.storeDeleteBound) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.walksPending, t.advanceWalks) })
+	group.Go(func() { t.repeatOnTrigger(ctx, t.correctionsPending, t.advanceCorrections) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.emptyChecksPending, t.checkEmptyDirectories) })
 	group.Go(func() { t.repeatOnTrigger(ctx, t.renameChecksPending, t.retryRenameChecks) })
 	group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.resumeUsedNames) })
@@ -182,6 +187,8 @@ func (t *term) receiveEvent(event any) {
 		t.scheduler.addMoveMarks(event.Keys)
 	case bucketsync.RenameCheckStored:
 		t.renameChecksPending.fire()
+	case bucketsync.CorrectionStored:
+		t.correctionsPending.fire()
 	case bucketsync.WalkStarted:
 		t.walksPending.fire()
 	case namespace.InheritanceChanged:
@@ -198,6 +205,28 @@ func (t *term) repeatOnTrigger(ctx context.Context, pending trigger, work func(c
 			slog.Warn("background synchronization failed and will be repeated", "shard", t.leader.Shard, "error", err)
 			pending.fire()
 		}
+	}
+}
+
+// awaitClusterVersion returns once the cluster acts in minVersion or a later one.
+func awaitClusterVersion(ctx context.Context, minVersion int) (err error) {
+	for err == nil && version.GetActive() < minVersion {
+		err = clock.Sleep(ctx, time.Second)
+	}
+	return err
+}
+
+// advanceCorrections takes the directories in turn, so that a large one delays no other.
+func (t *term) advanceCorrections(ctx context.Context) error {
+	if err := awaitClusterVersion(ctx, 5); err != nil {
+		return err
+	}
+	for position := (&namespace.DirectoryPage{}); ; {
+		next, err := bucketsync.AdvanceCorrections.Call(ctx, t.leader, t.leader.Shard, position)
+		if err != nil || next.After == 0 && position.After == 0 {
+			return err
+		}
+		position = next
 	}
 }
 

@@ -93,6 +93,7 @@ func Register(registry *statemachine.Registry) {
 		return nil, nil
 	})
 	AdvanceWalks.Handle(registry, advanceWalks)
+	AdvanceCorrections.Handle(registry, advanceCorrections)
 	ListWalks.Handle(registry, listWalks)
 	SaveScanPosition.Handle(registry, func(txn *statemachine.Txn, page *namespace.DirectoryPage) (*wire.Empty, error) {
 		kv.SetRecord(txn, []byte{tableScanPosition}, page)

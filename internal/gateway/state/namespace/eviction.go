@@ -99,12 +99,13 @@ func pinVacantWrite(_ *statemachine.Residents, key, _ []byte) statemachine.PinRe
 	return ""
 }
 
-// ScanChangedEntries is ScanEntries for all of directory. It can omit the entries that have not changed since minTime.
+// ScanChangedEntries is ScanEntries, but can omit the entries that have not changed since minTime.
 func ScanChangedEntries(
-	reader kv.Reader, directory model.InodeID, minTime int64, visit func(model.Location, []byte) bool,
+	reader kv.Reader, directory model.InodeID, after string, minTime int64, visit func(model.Location, []byte) bool,
 ) {
 	const clockMargin = int64(time.Minute) // Another leader can have dated the change.
-	start, end := append(kv.MakeKey(tableEntry, uint64(directory)), 0), kv.MakeKey(tableEntry, uint64(directory)+1)
+	start := append(MakeEntryKey(model.Location{Directory: directory, Name: after}), 0)
+	end := kv.MakeKey(tableEntry, uint64(directory)+1)
 	statemachine.ScanRecentRows(reader, minTime-clockMargin, start, end, func(key, value []byte) bool {
 		return visit(parseLocationKey(key), value)
 	})

@@ -1,0 +1,147 @@
+package bucketsync
+
+import (
+	"math"
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
+)
+
+// A namespace.Correction visits the entries of its directory, and continues in the subdirectories that it changes.
+// What exceeds one command is stored with a cursor. The corrections of one directory reach each entry in their order.
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple PendingCorrection
+
+const (
+	tablePendingCorrection = 0x6d // directory, sequence: PendingCorrection. Without them: the last sequence
+
+	// correctionBatchSize bounds the entries that one command visits, and so the pages that it loads.
+	correctionBatchSize = 1024
+	// maxCorrectionVisits bounded the work for one directory before cluster version 3.
+	maxCorrectionVisits = 4096
+)
+
+// PendingCorrection has yet to visit the entries after Cursor.
+type PendingCorrection struct {
+	Correction namespace.Correction
+	Cursor     string
+}
+
+// CorrectionStored is the event emitted when AdvanceCorrections has new work.
+type CorrectionStored struct{}
+
+// AdvanceCorrections continues the first correction of the first directory after that of the request. It returns that
+// directory, or 0 if there is none. It needs cluster version 5.
+var AdvanceCorrections = statemachine.NewCommand[namespace.DirectoryPage, namespace.DirectoryPage](1103,
+	"namespace.advance_corrections")
+
+// corrector holds the state of one command.
+type corrector struct {
+	txn *statemachine.Txn
+	// remainingCount is the number of entries that the command may still visit.
+	remainingCount int
+}
+
+func applyCorrection(txn *statemachine.Txn, correction *namespace.Correction) {
+	c := corrector{txn, correctionBatchSize}
+	if txn.ClusterVersion < 3 {
+		c.remainingCount = maxCorrectionVisits
+	} else if txn.ClusterVersion < 5 {
+		c.remainingCount = math.MaxInt
+	}
+	c.startCorrection(correction)
+}
+
+func (c *corrector) startCorrection(correction *namespace.Correction) {
+	directory, err := namespace.LoadDirectory(c.txn, correction.Directory)
+	if err != nil {
+		return
+	}
+	directory.Correction, correction.ApplyTime = correction, c.txn.Time
+	namespace.PutDirectory(c.txn, directory)
+	pending := &PendingCorrection{Correction: *correction}
+	if c.txn.ClusterVersion < 5 {
+		c.advanceCorrection(pending)
+		return
+	}
+	isQueued := false
+	kv.ScanPrefix(c.txn, kv.MakeKey(tablePendingCorrection, uint64(directory.ID)), func(_, _ []byte) bool {
+		isQueued = true
+		return false
+	})
+	if isQueued || c.remainingCount <= 0 || !c.advanceCorrection(pending) {
+		sequence := kv.Increment(c.txn, []byte{tablePendingCorrection})
+		kv.SetRecord(c.txn, kv.MakeKey(tablePendingCorrection, uint64(directory.ID), sequence), pending)
+		c.txn.Emit(CorrectionStored{})
+	}
+}
+
+func advanceCorrections(txn *statemachine.Txn, page *namespace.DirectoryPage) (*namespace.DirectoryPage, error) {
+	var key []byte
+	var pending *PendingCorrection
+	start := kv.MakeKey(tablePendingCorrection, uint64(page.After)+1)
+	txn.Scan(start, []byte{tablePendingCorrection + 1}, func(firstKey, value []byte) bool {
+		key, pending = slices.Clone(firstKey), kv.DecodeRecord[PendingCorrection](value)
+		return false
+	})
+	if pending == nil {
+		return &namespace.DirectoryPage{}, nil
+	}
+	c := corrector{txn, correctionBatchSize}
+	if c.advanceCorrection(pending) {
+		txn.Delete(key)
+	} else {
+		kv.SetRecord(txn, key, pending)
+	}
+	return &namespace.DirectoryPage{After: pending.Correction.Directory}, nil
+}
+
+// advanceCorrection reports whether pending has visited the last entry.
+func (c *corrector) advanceCorrection(pending *PendingCorrection) (isFinished bool) {
+	correction := &pending.Correction
+	var entries []*namespace.Entry
+	visitEntry := func(location model.Location, value []byte) bool {
+		stat := namespace.DecodeEntryHeader(value).Stat
+		if stat.PermissionSource == model.PermissionsInherited && stat.ChangeTime >= correction.WriteTime {
+			entries = append(entries, namespace.DecodeEntry(location, value))
+		}
+		pending.Cursor = location.Name
+		c.remainingCount--
+		return c.remainingCount > 0
+	}
+	namespace.ScanChangedEntries(c.txn, correction.Directory, pending.Cursor, correction.WriteTime, visitEntry)
+	isFinished = c.remainingCount > 0
+	for _, entry := range entries {
+		c.correctEntry(correction, entry)
+	}
+	return isFinished
+}
+
+func (c *corrector) correctEntry(correction *namespace.Correction, entry *namespace.Entry) {
+	txn, stat, previous := c.txn, &entry.Stat, entry.Stat.Attributes
+	if entry.Sync.Host != "" || !correction.CorrectPermissions(stat.Kind, &stat.Attributes) {
+		return
+	}
+	// An entry that is newer than a stored correction can have inherited from a later chmod of the directory.
+	isNewer := txn.Time > correction.ApplyTime && stat.ChangeTime > correction.ApplyTime
+	if stat.ChangeTime < correction.VisibleTime || isNewer {
+		stat.Attributes = selectPrivatePermissions(previous, stat.Attributes, protocol.SetPermissions)
+	}
+	namespace.PutEntry(txn, entry)
+	if !entry.IsDirectory() {
+		return
+	}
+	txn.Emit(namespace.DirectoryChanged{Inode: stat.Inode})
+	next := *correction
+	next.Directory = stat.Inode
+	if txn.ClusterVersion >= 5 && stat.Inode.Home() == txn.Shard { // Its message would be a part of this command.
+		c.startCorrection(&next)
+	} else {
+		permissionsCorrected.Send(txn, stat.Inode.Home(), &next)
+	}
+}
