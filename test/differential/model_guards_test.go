@@ -124,7 +124,7 @@ func (m *model) advanceReaders(locked *file, isHolder bool) {
 // isSavedByUnlock reports whether the end of held, a lock on another file that has guarded h, saves h.
 func (m *model) isSavedByUnlock(h *handle, held *grant) bool {
 	m.rejectIf(h.isAppending && h.file.isReplacing) // Under which lock was its truncation made?
-	if h.isInRewrite {
+	if h.isInRewrite {                              // listGuardedRewrites covers it.
 		return false
 	}
 	isOutside := func(made change) bool { return made.thread != held.thread || made.time < held.firstTime }
@@ -135,4 +135,24 @@ func (m *model) isSavedByUnlock(h *handle, held *grant) bool {
 	isRecordLock := func(other *grant) bool { return other.file == held.file && other.isPartial }
 	m.rejectIf(slices.ContainsFunc(m.grants, isRecordLock))
 	return false
+}
+
+// listGuardedRewrites returns the handles of other files whose rewrite began under held, which its end saves.
+func (m *model) listGuardedRewrites(held *grant) (rewrites []*handle) {
+	for _, f := range m.allFiles {
+		for _, h := range f.handles {
+			if f == held.file || !h.isInRewrite || held.mode != exclusive || h.openTime < held.firstTime {
+				continue
+			}
+			// Is the opener of a descriptor under a lock that another process has taken through it?
+			m.rejectIf(h.opener == held.descriptorOpener && m.threads[held.thread] != h.opener && h.isDirty())
+			if h.openThread == held.thread && (h.base > 0 || h.written != 0) {
+				// Does a lock that two threads have taken guard it?
+				m.rejectIf(h.openTime < held.time && !slices.Contains(held.guarded, h))
+				rewrites = append(rewrites, h)
+			}
+		}
+	}
+	m.rejectIf(len(rewrites) > 1) // In which order are they saved?
+	return rewrites
 }

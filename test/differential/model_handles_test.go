@@ -78,6 +78,8 @@ type handle struct {
 	openTime, advanceTime int
 	// isInRewrite lasts from an open with O_TRUNC until the first save. Any other save is an edit in place.
 	isInRewrite bool
+	// openThread has made the open.
+	openThread int
 	// mayHaveEndedRewrite follows a truncation by path of the opener, which can count as a save of the handle.
 	mayHaveEndedRewrite bool
 	// hasLostEdit means that an edit in place has lost to another save, so that each write and save fails.
@@ -195,6 +197,7 @@ func (m *model) openHandle(f *file, flags openFlags) *handle {
 		f.renumberCount++
 	}
 	h := &handle{file: f, flags: flags, opener: m.caller, openTime: m.time, renumberCount: f.renumberCount}
+	h.openThread = m.thread
 	f.handles = append(f.handles, h)
 	m.resetHandle(h)
 	m.advanceHandle(h)

@@ -21,6 +21,8 @@ type grant struct {
 	isPartial bool
 	// renumberCount is that of the handle of the request.
 	renumberCount int
+	// descriptorOpener has opened that handle.
+	descriptorOpener *process
 	// used lists the writable handles that thread has used since time, and guarded adds those of the grants that this one
 	// replaced.
 	used, guarded []*handle
@@ -90,7 +92,7 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 		requested.cells = makeCells(o.Offset, o.Length)
 	}
 	requested.firstTime, requested.isPartial = m.time, requested.cells != allCells
-	requested.renumberCount = h.renumberCount
+	requested.renumberCount, requested.descriptorOpener = h.renumberCount, h.opener
 	m.requireOneNumber(h, requested.owner)
 	isHolder := slices.ContainsFunc(m.grants, func(held *grant) bool {
 		return held.file == h.file && held.owner == requested.owner
@@ -176,6 +178,12 @@ func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lock
 		return !held.isWeakenedBy(h, owner, changed, mode)
 	})
 	for _, held := range weakened {
+		for _, other := range m.listGuardedRewrites(held) {
+			m.rejectIf(other.isDirty() && other.hasSibling((*handle).isDirty)) // Which save comes first?
+			if other.isDirty() && !m.isRewrittenBySurvivor(other) {
+				m.saveHandle(other)
+			}
+		}
 		for _, other := range held.guarded {
 			if other.file != h.file && !m.isSavedByUnlock(other, held) {
 				continue

@@ -45,7 +45,7 @@ os.close(doc)`)
 	}
 }
 
-func TestUnlockOfAnotherFileSavesAnEditButNotATruncatingOpen(t *testing.T) {
+func TestUnlockOfAnotherFileSavesEachTruncationUnderTheLock(t *testing.T) {
 	e2e.UseSharedCluster(t).RunPython(`
 for name in ("opened", "truncated"):
     write_file(local + name, b"pay claim 17")
@@ -54,7 +54,7 @@ fcntl.flock(lock, fcntl.LOCK_EX)
 os.open(local + "opened", os.O_WRONLY | os.O_TRUNC)
 os.ftruncate(os.open(local + "truncated", os.O_WRONLY), 0)
 fcntl.flock(lock, fcntl.LOCK_UN)
-require_equal([read_file(remote + name) for name in ("opened", "truncated")], [b"pay claim 17", b""])`)
+require_equal([read_file(remote + name) for name in ("opened", "truncated")], [b"", b""])`)
 }
 
 func TestUnlockOfTheFileItselfSavesARewrite(t *testing.T) {

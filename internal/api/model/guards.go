@@ -2,6 +2,7 @@ package model
 
 import (
 	"encoding/binary"
+	"hash/fnv"
 	"iter"
 )
 
@@ -13,6 +14,14 @@ const MaxGuardCount = 64
 // UnlistedGuard stands for the lock files that did not fit into a list. Its pair in Guards follows the others, and has
 // the last revision that had some.
 const UnlistedGuard InodeID = 0
+
+// MakeNameGuard returns what stands for any lock file at location in a list of lock files. It is the id of no file,
+// since only a directory has a home shard.
+func MakeNameGuard(location Location) InodeID {
+	hash := fnv.New64a()
+	_, _ = hash.Write(append(binary.BigEndian.AppendUint64(nil, uint64(location.Directory)), location.Name...))
+	return InodeID(hash.Sum64() | 1<<63)
+}
 
 // Guards pairs up to MaxGuardCount lock files with a base each: every revision after that base was saved under an
 // exclusive lock on that file. In Stat.Guards, a revision that only appends needs none. The pairs are uvarints in a

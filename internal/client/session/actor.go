@@ -69,11 +69,11 @@ func warnHandles(unwarned set[*openHandle], locked *inode) {
 	}
 }
 
-// listNewLockFiles returns the other files on which id holds a lock that has yet to advance h.
+// listNewLockFiles returns the other files on which id holds a lock that has yet to advance h, and their name guards.
 func (h *openHandle) listNewLockFiles(id ActorID) (files []model.InodeID) {
 	for held := range cmp.Or(h.session.actors[id], &actor{}).holders {
 		if held.sequence > h.lockSequence && held.inode != h.inode && !held.isClosed {
-			files = append(files, held.inode.Ref.Inode)
+			files = append(files, held.inode.Ref.Inode, model.MakeNameGuard(held.inode.Ref.Location))
 		}
 	}
 	return files

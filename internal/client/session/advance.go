@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/handle"
+	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -104,8 +105,13 @@ func (h *openHandle) use(ctx context.Context, caller Caller) error {
 	s := h.session
 	_, isDue := h.findNewLock(caller)
 	if h.IsWritable() || isDue {
-		_ = s.awaitJobs(ctx, makeSaveKey(h.inode)) // After a timeout, the newest saved revision is what remains.
-		h.saveOtherAppends(ctx)
+		err := s.awaitJobs(ctx, makeSaveKey(h.inode))
+		if err == nil {
+			err = h.saveOtherAppends(ctx, caller.Task)
+		}
+		if err != nil && h.State() != handle.Failed {
+			return err
+		}
 		h.recordLockedUse(caller)
 	}
 	if !isDue && len(h.writing.delayedStores) == 0 {
@@ -159,12 +165,11 @@ func (h *openHandle) noteSuspectRead(caller Caller, start, end uint64) {
 // advanceFrom follows an open or a grant that has found known, which is nil if the reply had no extents. h also
 // advances over the O_APPEND writes of the host's other handles, and the revisions that the host has learned of since.
 func (h *openHandle) advanceFrom(ctx context.Context, known *model.Snapshot, advance handle.Advance) error {
-	h.saveOtherAppends(ctx)
-	file := h.inode
-	if h.IsAt(file.newest.Revision) {
-		return nil
+	file, err := h.inode, h.saveOtherAppends(ctx, 0)
+	if err != nil || h.IsAt(file.newest.Revision) {
+		return err
 	}
-	err := h.beginTurn(ctx)
+	err = h.beginTurn(ctx)
 	if err != nil {
 		return err
 	}
@@ -296,7 +301,7 @@ func (h *openHandle) followAppends() {
 	}
 	ctx, cancel := context.WithTimeout(s.remote.Context(), refreshTimeout)
 	defer cancel()
-	h.saveOtherAppends(ctx)
+	_ = h.saveOtherAppends(ctx, 0) // After a timeout, the next request has none left.
 	newer, err := h.fetchNewer(ctx, byAppend, false)
 	if newer != nil && h.CanAdvanceTo(&newer.Stat, byAppend) {
 		err = s.awaitExport(ctx, file.Ref)
@@ -328,11 +333,20 @@ func (h *openHandle) isOutdated() bool {
 	return h.Copy() == nil && h.inode.newest.Revision > h.Base().Stat.Revision
 }
 
-// saveOtherAppends saves the O_APPEND writes that h is behind. Their offset is not final before that.
-func (h *openHandle) saveOtherAppends(ctx context.Context) {
+// saveOtherAppends saves the O_APPEND writes that h is behind. Their offset is not final before that. It omits a
+// split call of user, which may be 0, because that call can be reading its buffer from h. It fails only if an outcome
+// is unknown. The appender's own fsync or close reports a refusal.
+func (h *openHandle) saveOtherAppends(ctx context.Context, user TaskID) error {
 	for _, appender := range h.inode.listWriters(h.isBehind) {
-		_ = appender.save(ctx, &saveOptions{isImplicit: true}) // Its own fsync or close reports the error.
+		if call := appender.writing.call; call != nil && call.task == user && user != 0 {
+			continue
+		}
+		err := appender.save(ctx, &saveOptions{isImplicit: true})
+		if remote.IsOutcomeUnknown(err) {
+			return err
+		}
 	}
+	return nil
 }
 
 func (h *openHandle) previewWriters() {

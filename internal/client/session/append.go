@@ -15,8 +15,8 @@ const (
 	// truncatedSaveDelay replaces it after a truncation, since the appends are then probably half of a rewrite.
 	truncatedSaveDelay = 10 * time.Second
 
-	// A split call can end early, by a signal or a bad address. Its timeout is a count of intervals, so that a pause of
-	// the host does not end it.
+	// A split call can end early, by a signal or a bad address, so it is probed after this many intervals without a
+	// part. A pause of the host counts as one.
 	partInterval         = 100 * time.Millisecond
 	maxPartIntervalCount = 20
 )
@@ -38,18 +38,21 @@ type appendCall struct {
 	// idleCount is the number of intervals since its last part. It is negative while a part is in progress.
 	idleCount int
 	timer     *time.Timer
-	// probeEnd is that of the latest part. isProbing means that it is running.
-	probeEnd  func()
+	// options are those of the latest part. isProbing means that their ProbeEnd is running.
+	options   AppendOptions
 	isProbing bool
 }
 
 // AppendOptions says whether an O_APPEND write is the end of its call.
 type AppendOptions struct {
 	// IsPartial means that more of the call can follow. No other write and no save of the handle then happens before
-	// EndAppend, the task's next other call on the handle, or 2 s without one.
+	// EndAppend, or the task's next other call on the handle.
 	IsPartial bool
-	// ProbeEnd is nil if more is known to follow. Otherwise it runs without the mutex once another call waits for the
-	// handle, and calls EndAppend as soon as the call has ended.
+	// HasKnownLength means that more follows unless the call fails.
+	HasKnownLength bool
+	// ProbeEnd calls EndAppend as soon as the call has ended, and then returns. It runs without the mutex after 2 s
+	// without a part, and without HasKnownLength once another call waits for the handle. If it is nil, those 2 s end the
+	// call.
 	ProbeEnd func()
 }
 
@@ -79,7 +82,7 @@ func (f *File) AppendBytes(caller Caller, data []byte, options AppendOptions) er
 		if call == nil {
 			h.beginAppendCall(caller)
 		}
-		h.writing.call.probeEnd = options.ProbeEnd
+		h.writing.call.options = options
 		if len(h.turn.waiters) > 0 {
 			h.probeAppendCall()
 		}
@@ -122,25 +125,36 @@ func (h *openHandle) beginAppendCall(caller Caller) {
 		if call.idleCount >= 0 {
 			call.idleCount++
 		}
-		if h.writing.call == call && call.idleCount < maxPartIntervalCount {
-			call.timer.Reset(partInterval)
-		} else if h.writing.call == call {
+		if h.writing.call != call {
+			return
+		}
+		call.timer.Reset(partInterval)
+		switch {
+		case !call.isOverdue():
+		case call.options.ProbeEnd == nil:
 			h.endAppendCall(caller)
+		default: // The kernel can still be paging in the next part of the buffer.
+			h.probeAppendCall()
 		}
 	})
 }
 
+func (c *appendCall) isOverdue() bool { return c.idleCount >= maxPartIntervalCount }
+
 // probeAppendCall precedes a wait for the turn, which a call that has already ended can still have.
 func (h *openHandle) probeAppendCall() {
 	s, call := h.session, h.writing.call
-	if call == nil || call.probeEnd == nil || call.isProbing {
+	if call == nil || call.options.ProbeEnd == nil || call.isProbing || call.options.HasKnownLength && !call.isOverdue() {
 		return
 	}
 	call.isProbing = true
-	probeEnd := call.probeEnd
+	probeEnd := call.options.ProbeEnd
 	s.runInBackground(func() {
 		s.runUnlocked(probeEnd)
 		call.isProbing = false
+		if h.writing.call == call && call.isOverdue() {
+			h.endAppendCall(Caller{Task: call.task})
+		}
 	})
 }
 

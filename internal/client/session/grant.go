@@ -172,7 +172,7 @@ func (c *lockCall) advanceHandles(
 		advance.HoldsLock = wasLocked || other.isLocked()
 		// A handle that has failed reports that at its own next use.
 		err = other.advanceFrom(ctx, known, advance)
-		if remote.IsOutcomeUnknown(err) {
+		if err != nil && other.State() != handle.Failed {
 			return nil, err
 		}
 		advanced = append(advanced, other)

@@ -23,7 +23,7 @@ func TestLocks(t *testing.T) {
 		"lock on another file advances and saves":          checkGuardedFile,
 		"inherited lock guards the edits of an orphan":     checkOrphanedGuard,
 		"any unlock saves the truncation of a shared open": checkSharedUnlock,
-		"unlock of another file publishes no rewrite":      checkRewriteUnderLock,
+		"unlock of another file leaves an older rewrite":   checkRewriteBeforeLock,
 		"waiting flock upgrade gives up the shared lock":   checkFlockUpgrade,
 		"concurrent calls of one owner leave one state":    checkConcurrentOwner,
 		"last close releases a flock":                      checkCloseReleasesFlock,
@@ -99,13 +99,14 @@ func checkOrphanedGuard(f *fixture) {
 	assert.Equal(f.t, "10", other.read(parent, reader))
 }
 
-func checkRewriteUnderLock(f *fixture) {
+func checkRewriteBeforeLock(f *fixture) {
 	local, other := f.addHost(), f.addHost()
 	local.saveFile("progress", "p")
 	local.saveFile("doc", "old")
 	progress := local.open(parent, "progress", forEditing)
+	rewriter := local.open(parent, "doc", forRewriting)
 	local.setLock(parent, progress, model.LockExclusive)
-	local.write(parent, local.open(parent, "doc", forRewriting), 0, "n")
+	local.write(parent, rewriter, 0, "n")
 	local.setLock(parent, progress, model.LockNone)
 	assert.Equal(f.t, "old", other.readFile("doc"))
 }

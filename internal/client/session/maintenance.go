@@ -5,11 +5,13 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -132,13 +134,15 @@ func (s *Session) collectProgress(
 		if h.isLocal() || !h.lease.GetActive().IsTrusted() {
 			continue
 		}
-		progress := protocol.FileProgress{File: h.getTarget(), Base: h.Base().Stat.Revision, ModifyTime: getWallTime()}
+		// Other hosts see this time with the previous content, so the save must have a later second: rsync compares those.
+		now := getWallTime()
+		shownTime := now - now%int64(time.Second) - 1
+		progress := protocol.FileProgress{File: h.getTarget(), Base: h.Base().Stat.Revision, ModifyTime: shownTime}
 		current[h] = progress.Base
 		if base, wasDirty := previous[h]; !wasDirty || base != progress.Base {
 			continue
 		}
-		// The save must not repeat a time that other hosts have seen with the previous content.
-		if h.AdvanceModifyTime(progress.ModifyTime + 1) {
+		if h.AdvanceModifyTime(now) {
 			h.notifyChange()
 		} else {
 			progress.ModifyTime = protocol.NoModifyTime
@@ -146,4 +150,19 @@ func (s *Session) collectProgress(
 		files = append(files, progress)
 	}
 	return files, current
+}
+
+// maxUnpublishedAge is the time after a change within which its save keeps the mtime that fstat has shown.
+const maxUnpublishedAge = 100 * time.Millisecond
+
+// renewModifyTime precedes a save that publishes h. A backup that has run since the last change has seen the previous
+// content, and its next run looks for an mtime after its own start. An NFS client would take a new time for the
+// change of another host.
+func (h *openHandle) renewModifyTime() {
+	now := getWallTime()
+	isOld := now-h.getStat().Attributes.ModifyTime > int64(maxUnpublishedAge)
+	if isOld && h.State() == handle.Dirty && h.IsIncomplete() && !h.session.config.KeepsViews &&
+		h.AdvanceModifyTime(now) {
+		h.notifyChange()
+	}
 }

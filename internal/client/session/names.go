@@ -69,9 +69,13 @@ func (s *Session) lookupName(
 		location = file.Ref.Location
 	}
 	entry.Stat = s.observeStat(location, entry.Stat)
-	// Only a save can place the O_APPEND writes of an outdated handle. Its own fsync or close reports an error.
+	// Only a save can place the O_APPEND writes of an outdated handle. Its own fsync or close reports a refusal.
 	for _, appender := range file.listWriters(func(h *openHandle) bool { return h.isBehind(h) }) {
-		if appender.save(ctx, &saveOptions{isImplicit: true}) == nil {
+		err = appender.save(ctx, &saveOptions{isImplicit: true})
+		if remote.IsOutcomeUnknown(err) {
+			return Entry{}, err
+		}
+		if err == nil {
 			entry.Stat = file.addVisibleChanges(file.newest)
 		}
 	}

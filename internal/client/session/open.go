@@ -157,8 +157,10 @@ func (f *File) CanJoin(newest *model.Stat) bool {
 func (f *File) finishOpen(ctx context.Context, caller Caller, options *OpenOptions, needsNewest bool) error {
 	s, h := f.session, f.handle
 	if needsNewest {
-		_ = s.awaitJobs(ctx, makeSaveKey(h.inode)) // After a timeout, the newest saved revision is what remains.
-		err := h.advanceFrom(ctx, h.Base(), handle.Advance{Cause: handle.ByLock, HoldsLock: len(h.files) > 1})
+		err := s.awaitJobs(ctx, makeSaveKey(h.inode))
+		if err == nil {
+			err = h.advanceFrom(ctx, h.Base(), handle.Advance{Cause: handle.ByLock, HoldsLock: len(h.files) > 1})
+		}
 		if err != nil {
 			return err
 		}
@@ -285,6 +287,7 @@ func (s *Session) openCreated(start openStart, reply *protocol.FileReply, option
 	h.postponed.deadline = start.priorityEnd
 	if options.Truncate {
 		h.resize(0, 0, func(uint64, int64) { h.BeginRewrite(stat.Attributes.ModifyTime) })
+		h.recordRewrite(start.caller)
 	}
 	if options.Exclusive {
 		h.claimName()

@@ -23,6 +23,8 @@ type readState struct {
 	// pageUser has last begun to use the handle by ReadPages, under a lock on pageLockFile.
 	pageUser     Caller
 	pageLockFile model.InodeID
+	// guardCheckSequence is the Session.lockSequence at which findGuardingLocker has last found none.
+	guardCheckSequence uint64
 	// lastLockFile has the lock under which a task has last used the handle in any way.
 	lastLockFile model.InodeID
 	// pageRead is the last ReadPages of a writable handle, or nil. It counts as a read unless hasHadStores is set.
@@ -83,7 +85,8 @@ func (f *File) FindReturningLocker(caller Caller) (locker Caller, isFound bool) 
 }
 
 // usePages is use for a read that fills a cache, which then serves every task without a call. So it also counts as a
-// use by the task that has begun with such a read under its previous lock on the same file.
+// use by the task that has begun with such a read under its previous lock on the same file, or whose lock has guarded
+// the newer revisions.
 func (h *openHandle) usePages(ctx context.Context, caller Caller) error {
 	s, state := h.session, &h.reading
 	if newest := s.findNewestGrant(caller.Task); newest != nil && newest.sequence > h.lockSequence {
@@ -93,6 +96,13 @@ func (h *openHandle) usePages(ctx context.Context, caller Caller) error {
 	newest := s.findNewestGrant(state.pageUser.Task)
 	if err == nil && h.IsWritable() && newest != nil && newest.holder.inode.Ref.Inode == state.pageLockFile {
 		err = h.use(ctx, state.pageUser)
+	}
+	if err != nil || !h.IsWritable() {
+		return err
+	}
+	locker, isFound, err := h.findGuardingLocker(ctx, caller)
+	if isFound {
+		return h.use(ctx, locker)
 	}
 	return err
 }

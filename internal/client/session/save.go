@@ -227,6 +227,7 @@ func (h *openHandle) saveInTurn(ctx context.Context, options *saveOptions) error
 	}
 	h.checkKills(options)
 	h.changeContent(h.DropOvertakenTruncation)
+	h.renewModifyTime()
 	var err error
 	if h.IsUnfinished() && !h.HasWrites() { // A save of written bytes withdraws the resize too.
 		err = h.withdrawResize(ctx)
@@ -293,7 +294,7 @@ func (h *openHandle) newSaveRequest(options *saveOptions, needsBase bool) *proto
 	var lastRead protocol.LastRead
 	var guardFiles []model.InodeID
 	if options.mode == publishMode {
-		lastRead, guardFiles = h.getLastRead(), s.listGuardFiles(h)
+		lastRead, guardFiles = h.getLastRead(), s.listSavedGuards(h)
 	} else if h.draftID != 0 { // A later Session finishes an interrupted unlock by them.
 		guardFiles = s.listGuardFiles(h)
 	}

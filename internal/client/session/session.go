@@ -92,6 +92,8 @@ type Session struct {
 	unwarned set[*openHandle]
 	// emptied holds the shared handles that have been truncated to 0 since the last unlock.
 	emptied set[*openHandle]
+	// lockedRewrites holds the handles whose rewrite began while the host had a lock.
+	lockedRewrites map[*openHandle]rewriteStart
 	// exclusiveCreators holds the handles whose file was created with O_EXCL, and loses its name with the lease.
 	exclusiveCreators set[*openHandle]
 	lostClaims        []lostClaim
@@ -134,7 +136,8 @@ func NewSession(router *membership.Router, mux *rpc.Mux, config Config, frontEnd
 		config: config, frontEnd: frontEnd, reads: reads.NewTable(reads.DefaultCapacity),
 		inodes: map[model.InodeID]*inode{}, actors: map[ActorID]*actor{}, tasks: map[TaskID]*task{},
 		closing: map[*openHandle]uint64{}, jobs: map[jobKey][]*job{}, lockWaits: map[*lockCall]lockWait{},
-		buffers: buffers{uploads: map[*handle.Segment]chan struct{}{}},
+		buffers:        buffers{uploads: map[*handle.Segment]chan struct{}{}},
+		lockedRewrites: map[*openHandle]rewriteStart{},
 	}
 	s.remote = remote.NewClient(router, mux, config.Config, observer{s})
 	return s

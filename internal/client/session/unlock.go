@@ -22,6 +22,8 @@ type lockRelease struct {
 	handle *openHandle
 	holder *holder
 	lock   model.Lock
+	// firstSequence is that of the oldest grant that the release weakens.
+	firstSequence uint64
 	// save has the caller of the saves.
 	save saveOptions
 	// drafts lists the changes that the lock has protected and that are not saved yet. The last can carry the unlock.
@@ -60,9 +62,9 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 	for _, writer := range held.inode.listWriters(held.covers) {
 		add(writer, false)
 	}
-	firstSequence := s.sequence
+	release.firstSequence = s.sequence
 	for _, weakened := range held.listWeakened(lock) {
-		firstSequence = min(firstSequence, weakened.firstSequence)
+		release.firstSequence = min(release.firstSequence, weakened.firstSequence)
 		for _, writer := range held.inode.writers {
 			isUsed := writer.lockedTask == weakened.task && writer.lockedUseSequence >= weakened.firstSequence
 			if isUsed && writer.authors.firstSequence != 0 {
@@ -75,6 +77,9 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 			}
 		}
 	}
+	for _, h := range s.listGuardedRewrites(held, lock) {
+		add(h, false)
+	}
 	if s.config.SharesOpens {
 		for h := range s.dirty {
 			if !h.IsNeverSaved() || !h.IsEmptied() { // A bare create would reach the bucket as an empty placeholder.
@@ -83,7 +88,7 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 		}
 	}
 	for h, closeSequence := range s.closing {
-		if closeSequence >= firstSequence {
+		if closeSequence >= release.firstSequence {
 			add(h, true)
 		}
 	}
@@ -109,6 +114,7 @@ func (h *openHandle) mayHaveUnsavedChanges() bool {
 // saveDrafts fails at once if an outcome is unknown, or if unlock is nil. Otherwise it settles each draft. If the last
 // has applied unlock, it sets isUnlocked in r.save.
 func (r *lockRelease) saveDrafts(ctx context.Context, unlock *protocol.LockRequest) error {
+	r.recordReleasedGuards()
 	r.handle.FinishEmptyRewrite()
 	for h := range r.session.emptied {
 		h.FinishEmptyRewrite()

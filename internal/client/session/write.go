@@ -54,6 +54,8 @@ type authors struct {
 	mayBeMissed bool
 	// informedTask has been told that the changes could not be saved, or is 0.
 	informedTask TaskID
+	// releasedGuards are the guards that the changes had at an unlock after the last of them.
+	releasedGuards []model.InodeID
 }
 
 // writer is an actor with unsaved changes in a handle. Stores to a mapping count as the opener's, without a lockOwner.
@@ -188,6 +190,7 @@ func (h *openHandle) truncateAtOpen(ctx context.Context, caller Caller) error {
 	h.resize(caller.Actor, 0, func(_ uint64, modifyTime int64) { h.BeginRewrite(modifyTime) })
 	h.authors.lastSequence, h.writing.laterSize = h.session.nextSequence(), math.MaxUint64
 	h.finishChange()
+	h.recordRewrite(caller)
 	return nil
 }
 
@@ -334,6 +337,7 @@ func (h *openHandle) recordAuthor(caller Caller) {
 		a.writers = nil
 	}
 	a.lastSequence, a.informedTask, h.writing.laterSize = s.nextSequence(), 0, math.MaxUint64
+	a.releasedGuards = nil
 	var recordLockFile model.InodeID
 	if held := s.findNewestGrant(caller.Task); held != nil {
 		if held.isRecordLock {
@@ -390,6 +394,7 @@ func (h *openHandle) forgetChanges() {
 	h.saving.generation++
 	delete(h.session.dirty, h)
 	delete(h.session.closing, h)
+	delete(h.session.lockedRewrites, h)
 }
 
 // checkUnreadBytes precedes a change of [start, end). If that replaces bytes that the program has not seen, the next

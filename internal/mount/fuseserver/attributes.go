@@ -12,6 +12,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 const (
@@ -107,8 +108,8 @@ func (s *server) replyAttributes(header *fuse.InHeader, stat *model.Stat, out *f
 }
 
 // describeOpenNode answers a GETATTR of target, which was open and had stat. With a handle that precedes a cached read
-// or an lseek. Without one it is an fstat, a stat or a permission check, which must not fail
-// because the handle is fenced.
+// or an lseek. Without one it is an fstat, a stat or a permission check, which must not fail because the handle is
+// fenced. It does fail if the size could be older than the caller's lock.
 func (s *server) describeOpenNode(
 	input *fuse.GetAttrIn, target *node, stat *model.Stat, hasLookup bool, out *fuse.AttrOut,
 ) fuse.Status {
@@ -119,14 +120,18 @@ func (s *server) describeOpenNode(
 		return fuse.OK
 	}
 	user := newCaller(header, 0)
-	if !hasHandle && hasLookup && (!opened.file.HasNewLock(user) || !isDescriptorCall(header, target.number)) {
+	hasNewLock := opened.file.HasNewLock(user)
+	if !hasHandle && hasLookup && (!hasNewLock || isPathCall(header, target.number)) {
 		user = session.Caller{} // A stat by name is no use of the handle.
 	}
-	if err := opened.file.Refresh(user); err != nil && hasHandle {
+	err := opened.file.Refresh(user)
+	lacksAdvance := hasNewLock && !hasLookup && !status.Is(err, status.Fenced)
+	if err != nil && (hasHandle || lacksAdvance || remote.IsOutcomeUnknown(err)) {
 		return s.convertError(opened.recordFencing(header, err))
 	}
-	if s.describeOtherRevision(input, opened, hasLookup, out) {
-		return fuse.OK
+	isAnswered, err := s.describeOtherRevision(input, opened, hasLookup, out)
+	if isAnswered || err != nil {
+		return s.convertQueryError(header, err)
 	}
 	// The lseek of a direct description reads no page, and needs the kernel to keep this reply.
 	if !hasHandle || !opened.isDirect {
@@ -144,6 +149,12 @@ func isDescriptorCall(header *fuse.InHeader, number uint64) bool {
 	return call.NamesDescriptorOf(number)
 }
 
+// isPathCall reports whether the caller of header is known not to name a descriptor with the st_ino number.
+func isPathCall(header *fuse.InHeader, number uint64) bool {
+	call := getThread(header).ReadCall()
+	return call.IsKnown() && !call.NamesDescriptorOf(number)
+}
+
 // An open through a bind-mounted file or /proc/self/fd has no lookup, so it cannot be sent to another node. If its
 // node shows another handle, it gets a secondary description, with direct I/O. The kernel passes the attributes of
 // that to the caller, and must not keep them.
@@ -152,12 +163,16 @@ func isDescriptorCall(header *fuse.InHeader, number uint64) bool {
 // description, or a stat by path without a lookup, which describes the newest revision.
 func (s *server) describeOtherRevision(
 	input *fuse.GetAttrIn, opened *description, hasLookup bool, out *fuse.AttrOut,
-) (isAnswered bool) {
+) (isAnswered bool, err error) {
 	target, stat := opened.node, opened.file.GetStat()
 	hasHandle, isNewest := input.Flags()&fuse.FUSE_GETATTR_FH != 0, false
 	if !hasHandle && !hasLookup && stat.Revision < opened.file.GetStatus().NewestRevision {
 		if call := getThread(&input.InHeader).ReadCall(); call.GetDescriptor() == unix.AT_FDCWD {
-			if newest, err := s.session.GetStat(opened.file.GetFileRef()); err == nil {
+			newest, err := s.session.GetStat(opened.file.GetFileRef())
+			if remote.IsOutcomeUnknown(err) {
+				return false, err
+			}
+			if err == nil {
 				stat, isNewest = newest, true
 			}
 		}
@@ -166,7 +181,7 @@ func (s *server) describeOtherRevision(
 	defer s.mutex.Unlock()
 	isSecondary := !target.isShowingFile(opened.file)
 	if !isSecondary && !isNewest {
-		return false
+		return false, nil
 	}
 	target.kernel.permissions.recordReply(stat.GetShownAttributes())
 	target.fillAttributes(&out.Attr, &stat)
@@ -176,5 +191,5 @@ func (s *server) describeOtherRevision(
 	} else {
 		s.invalidateAttributes(target)
 	}
-	return true
+	return true, nil
 }

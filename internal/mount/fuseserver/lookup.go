@@ -1,6 +1,7 @@
 package fuseserver
 
 import (
+	"strings"
 	"syscall"
 	"time"
 
@@ -32,7 +33,7 @@ type lookup struct {
 	isOpening bool
 	openFlags uint32
 	entry     session.Entry
-	// isRepeatable means that entry also answers the further lookups of call.
+	// isRepeatable means that entry also answers the next lookup of call. See expectRepetition.
 	isRepeatable bool
 	// mayMount means that a mount on the file can follow.
 	mayMount bool
@@ -80,8 +81,30 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 	case request.entry.Stat.Kind == model.KindDirectory:
 		return s.replyDirectory(&request, out)
 	}
-	s.replyFile(&request, out)
+	replacesEntry := s.replyFile(&request, out)
+	if replacesEntry && !isAnswered {
+		s.expectRepetition(header, &request)
+	}
 	return fuse.OK
+}
+
+// expectRepetition precedes a reply to request that replaces the kernel's node, so that the kernel repeats the lookup.
+// The result can serve that only if nothing but an OPEN can end the call. A later call with the same arguments would
+// otherwise be taken for it, as after ENOTDIR.
+func (s *server) expectRepetition(header *fuse.InHeader, request *lookup) {
+	const otherOutcomes = unix.O_ACCMODE | unix.O_CREAT | unix.O_TRUNC | unix.O_NOATIME
+	stat := &request.entry.Stat
+	if stat.Kind != model.KindFile || !request.leadsToOpen() ||
+		request.openFlags&otherOutcomes != 0 ||
+		!isEvidentlyPermitted(s.getCredentials(header), stat.Attributes, fuse.R_OK) {
+		return
+	}
+	names := strings.Split(request.call.ReadPath(), "/")
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if open := s.threads.getState(request.thread).open; open != nil {
+		open.isRepeatable = names[len(names)-1] == request.location.Name
+	}
 }
 
 // answerLeasedLookup is a fusedev.CachedLookup for the most frequent request: the kernel's entry of a directory has
@@ -173,11 +196,6 @@ func (s *server) fetchEntry(header *fuse.InHeader, request *lookup, options remo
 	}
 	request.mayMount = request.call.IsMount() ||
 		stat.Kind == model.KindFile && (request.isPathOpen() || !request.call.IsKnown()) && request.thread.MayMount()
-	// Nothing but its OPEN can end such a call, so a later one with the same arguments cannot be taken for it.
-	const otherOutcomes = unix.O_ACCMODE | unix.O_CREAT | unix.O_TRUNC | unix.O_NOATIME
-	request.isRepeatable = stat.Kind == model.KindFile && request.call.IsKnown() &&
-		request.openFlags&otherOutcomes == 0 &&
-		isEvidentlyPermitted(s.getCredentials(header), stat.Attributes, fuse.R_OK)
 	return nil
 }
 
@@ -198,11 +216,13 @@ func (s *server) recordFailedLookup(request *lookup) {
 	}
 }
 
-func (s *server) replyFile(request *lookup, out *fuse.EntryOut) {
+// replyFile reports whether the kernel probably has another node at that name.
+func (s *server) replyFile(request *lookup, out *fuse.EntryOut) (replacesEntry bool) {
 	stat, thread := &request.entry.Stat, request.thread
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replaceOutdatedNumber(stat)
+	previous := s.entries[request.location]
 	selected := s.findMountPoint(request)
 	describesName := selected == nil || selected.useCount == 0
 	switch {
@@ -225,6 +245,7 @@ func (s *server) replyFile(request *lookup, out *fuse.EntryOut) {
 		state.open = new(*request)
 	}
 	s.fillEntry(out, selected, thread)
+	return previous != nil && previous != selected
 }
 
 func (s *server) replyDirectory(request *lookup, out *fuse.EntryOut) fuse.Status {

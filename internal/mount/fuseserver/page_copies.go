@@ -151,7 +151,11 @@ func (c *pageCopies) exchangeBytes(
 		c.mutex.Unlock()
 		if page.content == nil {
 			clear(part)
-			_, _ = readContent(part, start) // After an error, each byte other than zero counts as a store.
+			if _, err := readContent(part, start); err != nil { // Each byte then counts as a store.
+				for position := range part {
+					part[position] = ^data[start-offset+uint64(position)]
+				}
+			}
 		}
 	})
 	return previous

@@ -57,11 +57,9 @@ var cachePrivateDirectory sync.Once
 
 // appendBytes applies an O_APPEND write. isPartial and isKnown are as for expectsNextPiece.
 func (s *server) appendBytes(opened *description, writer session.Caller, data []byte, isPartial, isKnown bool) error {
-	options := session.AppendOptions{IsPartial: isPartial}
+	options := session.AppendOptions{IsPartial: isPartial, HasKnownLength: isKnown}
 	if isPartial {
 		opened.node.appender.Store(&appender{opened.file, writer.Task})
-	}
-	if !isKnown {
 		cachePrivateDirectory.Do(func() { go s.device.CachePrivateDirectory() })
 		options.ProbeEnd = func() { s.probeAppendEnd(opened.node) }
 	}
