@@ -177,6 +177,34 @@ func TestStrictLookupShowsEmptiedAndRefilledPrefix(t *testing.T) {
 	}
 }
 
+func TestStrictLookupOmitsATreeOfEmptiedPrefixes(t *testing.T) {
+	f := startStrictCluster(t)
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	for range 3 {
+		f.PutObject("outer/middle/inner/key", "body")
+		f.Hosts[0].RequireContent("outer/middle/inner/key", "body")
+		f.DeleteObject("outer/middle/inner/key")
+		f.Hosts[0].RunScript("test ! -e outer")
+	}
+}
+
+func TestStrictLookupOfAnAbsentNameWaitsForTheExportOfItsRemoval(t *testing.T) {
+	f := startStrictCluster(t)
+	host, err := f.Cluster.AddHost(t.Context(), "--consistency=standard")
+	require.NoError(t, err)
+	standard := f.StartProcessOnMount(host.MountPath)
+	f.Hosts[0].RunScript("mkdir directory; printf body | tee kept removed directory/key")
+	f.ApplyToGateways(control.Rule{
+		Action: control.Delay, Delay: 300 * time.Millisecond, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix,
+	})
+	standard.RunScript("rm removed")
+	f.Hosts[0].RunScript("test ! -e removed")
+	require.NoError(t, f.CompareBucket(e2e.Tree{"kept": "body", "directory/key": "body"}))
+	standard.RunScript("rm -r directory")
+	f.Hosts[0].RunScript("test ! -e directory")
+	require.NoError(t, f.CompareBucket(e2e.Tree{"kept": "body"}))
+}
+
 func TestStrictListingOmitsEmptiedPrefix(t *testing.T) {
 	f := startStrictCluster(t)
 	f.Hosts[0].RunScript("mkdir explicit")

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -64,7 +65,7 @@ func (c *Client) LookupName(ctx context.Context, location model.Location, option
 		return Entry{}, err
 	}
 	if !reply.Found {
-		return Entry{}, ErrNotFound
+		return Entry{}, cmp.Or(c.awaitAbsence(ctx, location), ErrNotFound)
 	}
 	c.imports.recordImport(location, reply.Snapshot.Stat.ImportIndex)
 	if reply.HasExtents && reply.Snapshot.Stat.Kind == model.KindSymlink {

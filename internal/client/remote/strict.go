@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -34,6 +35,16 @@ func (c *Client) AwaitNames(ctx context.Context, kind model.Kind, locations ...m
 		}
 	}
 	return nil
+}
+
+// awaitAbsence follows a lookup that has found no entry at location. Another host can have removed or renamed a file or
+// a directory there, whose objects a caller must not find afterwards.
+func (c *Client) awaitAbsence(ctx context.Context, location model.Location) error {
+	isReserved := location.Directory == model.RootDirectory && location.Name+"/" == keymap.ReservedPrefix
+	if !c.config.Strict || isReserved || !keymap.IsCanonical(location.Name) {
+		return nil
+	}
+	return c.AwaitNames(ctx, model.KindDirectory, location) // That covers the key of a file too.
 }
 
 // CheckRemovedDirectory compares the directory at location, if there is one, with the bucket. So the call that

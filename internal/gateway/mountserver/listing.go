@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -13,6 +15,8 @@ import (
 
 // scanDelayPerEntry keeps the repeated scans of a long page to about a sixth of the shard's time.
 const scanDelayPerEntry = 8 * time.Microsecond
+
+const listedNameCheckConcurrency = 32
 
 // sharedPage answers all the equal requests that arrived before its scan began. It is immutable.
 type sharedPage struct {
@@ -86,11 +90,22 @@ func (c *call) readSharedPage(
 		if previous.nextScanDelay > 0 && clock.Sleep(ctx, previous.nextScanDelay) != nil {
 			return page, ctx.Err()
 		}
-		if page.reply, err = namespace.ReadDirectory(ctx, c.term.leader, query); err == nil &&
-			len(page.reply.Entries) > namespace.MaxScanLength {
+		page.reply, err = namespace.ReadCheckedDirectory(ctx, c.term.leader, query, func(names []string) error {
+			return c.checkListedNames(ctx, query.Request.Directory, names)
+		})
+		if err == nil && len(page.reply.Entries) > namespace.MaxScanLength {
 			page = sharedPage{page.reply.Compress(), time.Duration(len(page.reply.Entries)) * scanDelayPerEntry}
 		}
 		return page, err
 	})
 	return page.reply, err
+}
+
+func (c *call) checkListedNames(ctx context.Context, directory model.InodeID, names []string) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(listedNameCheckConcurrency)
+	for _, name := range names {
+		checks.Go(func() error { return c.Syncer.CheckName(ctx, model.Location{Directory: directory, Name: name}) })
+	}
+	return checks.Wait()
 }

@@ -50,6 +50,9 @@ func (s *Service) checkAllKeysOfName(ctx context.Context, location model.Locatio
 	if err := s.checkListings(ctx, entry.Stat.Inode); err != nil {
 		return err
 	}
+	if err := s.PruneSubdirectories(ctx, entry.Stat.Inode); err != nil { // An emptied one would keep its parent.
+		return engine.IgnoreStale(err)
+	}
 	return s.removeIfEmpty(ctx, location.Directory, entry.Stat.Inode)
 }
 

@@ -30,6 +30,8 @@ type ScannedEntries struct {
 	More    bool
 	// BusyIndexes selects the entries whose rename or removal can already have taken effect on another shard.
 	BusyIndexes []int
+	// UnverifiedIndexes selects, with CheckBucket, the entries that only an event has announced.
+	UnverifiedIndexes []int
 }
 
 // DecodeEntryHeader decodes a value from ScanEntries. Unlike the generated method, it does not parse the later fields.
@@ -52,8 +54,11 @@ func scanDirectory(view *statemachine.View, query *DirectoryQuery) (*ScannedEntr
 	scanned := &ScannedEntries{}
 	directory.scanInListingOrder(view, query.Request.After, func(location model.Location, value []byte) bool {
 		header := DecodeEntryHeader(value)
+		isUnverified := false
 		if header.NeedsMetadata {
-			switch entry := DecodeEntry(location, value); {
+			entry := DecodeEntry(location, value)
+			isUnverified = entry.IsUnverified()
+			switch {
 			case entry.IsDirectory() && (entry.IsUnreadable() || directory.DefersMetadata(entry)):
 				header.NeedsMetadata = false
 			case directory.DefersMetadata(entry):
@@ -71,6 +76,9 @@ func scanDirectory(view *statemachine.View, query *DirectoryQuery) (*ScannedEntr
 			if header.State == EntryBusy {
 				scanned.BusyIndexes = append(scanned.BusyIndexes, len(scanned.Entries))
 			}
+			if isUnverified && query.Request.CheckBucket {
+				scanned.UnverifiedIndexes = append(scanned.UnverifiedIndexes, len(scanned.Entries))
+			}
 			scanned.Entries = append(scanned.Entries, protocol.MakeDirectoryEntry(location.Name, &header.Stat))
 		}
 		return err == nil && !scanned.More
@@ -82,16 +90,26 @@ func scanDirectory(view *statemachine.View, query *DirectoryQuery) (*ScannedEntr
 	return scanned, err
 }
 
-// ReadDirectory returns a page of a listing, or status.Unlisted. It has each name in its range that exists
-// throughout the call, and none that is absent throughout. It waits for all busy entries at once, so that
+// ReadDirectory returns a page of a listing without CheckBucket, or status.Unlisted. It has each name in its range
+// that exists throughout the call, and none that is absent throughout. It waits for all busy entries at once, so that
 // a stream of renames delays it by one of them.
 func ReadDirectory(
 	ctx context.Context, caller statemachine.Caller, query DirectoryQuery,
 ) (*protocol.ReadDirectoryReply, error) {
+	return ReadCheckedDirectory(ctx, caller, query, nil)
+}
+
+// ReadCheckedDirectory is ReadDirectory for a request that can have CheckBucket. The late event of a deleted key can
+// add an entry after any comparison, so checkNames must then compare the page's unverified entries with the bucket.
+func ReadCheckedDirectory(
+	ctx context.Context, caller statemachine.Caller, query DirectoryQuery, checkNames func(names []string) error,
+) (*protocol.ReadDirectoryReply, error) {
 	request, limit := &query.Request, int(query.Request.Limit)
 	page := &protocol.ReadDirectoryReply{More: true}
 	var busyIndexes []int
-	for nameBytes := 0; page.More && len(page.Entries) < limit && nameBytes < maxPageNameBytes; {
+	var unverifiedNames []string
+	for nameBytes := 0; page.More && len(page.Entries) < limit && nameBytes < maxPageNameBytes &&
+		len(unverifiedNames) < MaxScanLength; {
 		request.Limit = uint32(min(limit-len(page.Entries), MaxScanLength))
 		scanned, err := ScanDirectory.Call(ctx, caller, request.GetShard(), &query)
 		if status.Is(err, status.Unlisted) && len(page.Entries) > 0 {
@@ -99,13 +117,21 @@ func ReadDirectory(
 		} else if err != nil {
 			return nil, err
 		}
-		for _, index := range scanned.BusyIndexes {
+		for _, index := range slices.Concat(scanned.BusyIndexes, scanned.UnverifiedIndexes) {
 			busyIndexes = append(busyIndexes, len(page.Entries)+index)
+		}
+		for _, index := range scanned.UnverifiedIndexes {
+			unverifiedNames = append(unverifiedNames, scanned.Entries[index].Name)
 		}
 		for _, entry := range scanned.Entries {
 			request.After, nameBytes = entry.Name, nameBytes+len(entry.Name)
 		}
 		page.Entries, page.More = append(page.Entries, scanned.Entries...), scanned.More
+	}
+	if len(unverifiedNames) > 0 {
+		if err := checkNames(unverifiedNames); err != nil {
+			return nil, err
+		}
 	}
 	lookup := &FileQuery{Origin: Origin{NamesChecked: true}, IsStat: true}
 	for _, index := range busyIndexes {

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *ScannedEntries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		o, err = z.Entries[za0001].MarshalMsg(o)
@@ -24,6 +24,10 @@ func (z *ScannedEntries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.BusyIndexes)))
 	for za0002 := range z.BusyIndexes {
 		o = msgp.AppendInt(o, z.BusyIndexes[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UnverifiedIndexes)))
+	for za0003 := range z.UnverifiedIndexes {
+		o = msgp.AppendInt(o, z.UnverifiedIndexes[za0003])
 	}
 	return
 }
@@ -87,6 +91,27 @@ func (z *ScannedEntries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnverifiedIndexes")
+			return
+		}
+		if cap(z.UnverifiedIndexes) >= int(zb0004) {
+			z.UnverifiedIndexes = (z.UnverifiedIndexes)[:zb0004]
+		} else {
+			z.UnverifiedIndexes = make([]int, zb0004)
+		}
+		for za0003 := range z.UnverifiedIndexes {
+			z.UnverifiedIndexes[za0003], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnverifiedIndexes", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -105,6 +130,6 @@ func (z *ScannedEntries) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.BusyIndexes) * (msgp.IntSize))
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.BusyIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.UnverifiedIndexes) * (msgp.IntSize))
 	return
 }
