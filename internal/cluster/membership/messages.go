@@ -59,6 +59,8 @@ type Member struct {
 	HasCutLink bool
 	// IsDiskFull is set while the node lacks space. It then gets a replica only if no other node can take it.
 	IsDiskFull bool
+	// ReservedWeight is the number of average shards that the node leads fewer than the others, since cluster version 5.
+	ReservedWeight int
 }
 
 // Placement is the location of one shard. Its lists are sorted.

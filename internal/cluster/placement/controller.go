@@ -32,6 +32,7 @@ type controller struct {
 	repairDelay time.Duration
 	slowNodes   slowNodeDetector
 	weights     weightMeter
+	reserves    reserveController
 
 	mutex        sync.Mutex
 	observations map[membership.NodeID]observation
@@ -103,7 +104,7 @@ func logMemberChanges(previous, current *membership.Topology) {
 		if before := previous.GetMember(member.ID); before != nil && *before != member {
 			slog.Info("node health changed", "node", member.ID, "down", member.IsDown, "lost", member.IsLost,
 				"impaired", member.IsImpaired, "cut_link", member.HasCutLink, "degraded", member.IsDegraded, "slow", member.IsSlow,
-				"drained", member.IsDrained)
+				"drained", member.IsDrained, "reserved_weight", member.ReservedWeight)
 		}
 	}
 }
@@ -212,4 +213,5 @@ func (c *controller) applyObservations(topology *membership.Topology) {
 	}
 	c.slowNodes.markMembers(topology, latencies, clock.Now(), slowDisks...)
 	c.weights.weighShards(topology, newest, clock.Now())
+	c.reserves.updateMembers(topology, latencies, c.weights.isBusy, clock.Now())
 }

@@ -7,5 +7,7 @@
 //
 // Replicas are spread over zones first, and balanced by count second. Gateways without a zone form one. Leaders are
 // balanced by count too, except that in a busy cluster a shard with several times the average load counts as several.
+// There, a gateway that answers later than the others gives up one shard at a time, and one that returns from a fault
+// takes them back one at a time.
 // The replicas of a gateway that has been down for --repair-delay are rebuilt on others.
 package placement

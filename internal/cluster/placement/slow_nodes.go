@@ -31,11 +31,9 @@ type slowNodeState struct {
 	relapseCount int
 }
 
-// markMembers updates Member.IsSlow. A slow node sees all its peers as slow, so the latency of a
-// node is the median of what its peers observe. The nodes in slowDisks are outliers at any latency.
-func (d slowNodeDetector) markMembers(
-	topology *membership.Topology, observed []PeerLatency, now time.Duration, slowDisks ...membership.NodeID,
-) {
+// summarizeLatencies returns the latency of each node, and that of the median node. A slow node sees all its peers as
+// slow, so the latency of a node is the median of what its peers observe.
+func summarizeLatencies(observed []PeerLatency) (map[membership.NodeID]time.Duration, time.Duration) {
 	samples := map[membership.NodeID][]time.Duration{}
 	for _, latency := range observed {
 		samples[latency.Node] = append(samples[latency.Node], latency.RoundTrip)
@@ -44,7 +42,15 @@ func (d slowNodeDetector) markMembers(
 	for node, roundTrips := range samples {
 		latencies[node] = findLowerMedian(roundTrips)
 	}
-	limit := outlierFactor*findLowerMedian(slices.Collect(maps.Values(latencies))) + outlierMargin
+	return latencies, findLowerMedian(slices.Collect(maps.Values(latencies)))
+}
+
+// markMembers updates Member.IsSlow. The nodes in slowDisks are outliers at any latency.
+func (d slowNodeDetector) markMembers(
+	topology *membership.Topology, observed []PeerLatency, now time.Duration, slowDisks ...membership.NodeID,
+) {
+	latencies, median := summarizeLatencies(observed)
+	limit := outlierFactor*median + outlierMargin
 	for index := range topology.Members {
 		member, delay := &topology.Members[index], slowDelay
 		if d[member.ID] == nil {

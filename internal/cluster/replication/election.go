@@ -13,6 +13,8 @@ const (
 	supportDuration = 600 * time.Millisecond
 	// electionStagger separates the first attempts of the followers of one leader. It exceeds a round trip.
 	electionStagger = 15 * time.Millisecond
+	// successorLead is the number of staggers by which the others follow the node of Config.FindSuccessor.
+	successorLead = 3
 	// A pre-vote needs no sync, so it is repeated sooner than a vote.
 	preVoteRetryDelay  = 60 * time.Millisecond
 	electionRetryDelay = 150 * time.Millisecond
@@ -149,7 +151,15 @@ func (r *replica) getElectionRank() int {
 }
 
 func (r *replica) getElectionDelay() time.Duration {
-	delay := time.Duration(1+r.getElectionRank())*electionStagger + r.runtime.stalls.getGracePeriod()
+	rank, config := r.getElectionRank(), &r.runtime.config
+	if config.FindSuccessor != nil {
+		if successor := config.FindSuccessor(r.group); successor == config.NodeID {
+			rank = 0
+		} else if successor != 0 {
+			rank += successorLead
+		}
+	}
+	delay := time.Duration(1+rank)*electionStagger + r.runtime.stalls.getGracePeriod()
 	// A leader whose frames have resumed after a gap is about to ask for a new promise.
 	isLeaderBack := r.support.peer != nil && r.support.peer.wasHeardRecently()
 	if isLeaderBack || r.runtime.isDiskSlow() || r.hasApplyBacklog() {

@@ -70,6 +70,8 @@ type Config struct {
 	PollOldReads func() bool
 	// IsShortOfCPU, if set, reports whether goroutines wait long for a processor.
 	IsShortOfCPU func() bool
+	// FindSuccessor, if set, returns the node that campaigns first when the leader of group fails, or 0.
+	FindSuccessor func(group GroupID) NodeID
 
 	// Tests lower segmentBytes to force log truncation.
 	segmentBytes int

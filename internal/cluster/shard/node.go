@@ -267,6 +267,9 @@ func (n *Node) Run(ctx context.Context) error {
 		LaterVoters:  n.laterVoters,
 		PollOldReads: n.fs.PollOldReads,
 		IsShortOfCPU: n.config.IsShortOfCPU,
+		FindSuccessor: func(group replication.GroupID) membership.NodeID {
+			return placement.FindSuccessor(n.router.Topology(), group)
+		},
 	})
 	if err != nil {
 		return err
