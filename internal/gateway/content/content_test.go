@@ -185,3 +185,25 @@ func TestSmallEditOfLargeFileTransfersOnePart(t *testing.T) {
 	}
 	require.EqualValues(t, bucket.MinPartBytes, transferredBytes)
 }
+
+func TestRenamedObjectKeepsItsOwnMetadataAndTags(t *testing.T) {
+	service := newTestService(t)
+	describe := func(customer string) *bucket.Metadata {
+		return &bucket.Metadata{User: map[string]string{"customer": customer}, Tags: "customer=" + customer}
+	}
+	_, replaced := importObject(t, service, "target", 10, describe("baker"))
+	for expected, own := range map[string]*bucket.Metadata{"adams": describe("adams"), "baker": nil} {
+		_, snapshot := importObject(t, service, "source", 20, own)
+		written, err := service.Upload(t.Context(), &Upload{
+			Key: "target", Snapshot: snapshot, Origin: snapshot.Extents[0].Object, Replaced: replaced.Extents[0].Object,
+			Condition: bucket.Condition{Unconditional: true},
+		})
+		require.NoError(t, err)
+		object, err := service.bucket.Head(t.Context(), "target", written.Version)
+		require.NoError(t, err)
+		require.Equal(t, expected, object.Metadata.User["customer"])
+		tags, err := service.bucket.GetTags(t.Context(), "target", written.Version)
+		require.NoError(t, err)
+		require.Equal(t, "customer="+expected, tags)
+	}
+}

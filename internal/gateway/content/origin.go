@@ -11,7 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// selectOrigin returns the version whose metadata upload inherits: upload.Replaced, own, or nil.
+// selectOrigin returns the version whose metadata upload inherits: own, one that the file has inherited from, or nil.
 // It has the encryption of either, and the lock of own.
 func (s *Service) selectOrigin(
 	ctx context.Context, upload *Upload, own *model.ObjectRef, needsTags bool,
@@ -25,7 +25,7 @@ func (s *Service) selectOrigin(
 			return nil, false, err
 		}
 	}
-	origin, err = s.readMetadata(ctx, upload, own, !hasClientMetadata(replaced) && (needsTags || replaced != nil))
+	origin, err = s.readMetadata(ctx, upload, own, needsTags || replaced != nil)
 	if err != nil || replaced == nil {
 		return origin, false, err
 	}
@@ -37,16 +37,16 @@ func (s *Service) selectOrigin(
 	return origin, origin == replaced, nil
 }
 
-// mergeOrigins returns replaced unless only own has metadata from an object client. Either may be nil.
+// mergeOrigins returns own if that has metadata from an object client, and otherwise replaced. Either may be nil.
 func (s *Service) mergeOrigins(replaced, own *bucket.Object) *bucket.Object {
 	if replaced == nil || own == nil {
 		return cmp.Or(replaced, own)
 	}
-	if s.bucket.ShareEncryption(&own.Metadata, &replaced.Metadata); hasClientMetadata(replaced) ||
-		!hasClientMetadata(own) {
-		return replaced
+	s.bucket.ShareEncryption(&own.Metadata, &replaced.Metadata)
+	if hasClientMetadata(own) {
+		return own
 	}
-	return own
+	return replaced
 }
 
 // applyFallbacks merges replaced, which may be nil, with each of the Fallbacks and EncryptionSources of upload that the
@@ -54,7 +54,7 @@ func (s *Service) mergeOrigins(replaced, own *bucket.Object) *bucket.Object {
 func (s *Service) applyFallbacks(ctx context.Context, replaced *bucket.Object, upload *Upload) (*bucket.Object, error) {
 	for index, version := range slices.Concat(upload.Fallbacks, upload.EncryptionSources) {
 		isComplete := index < len(upload.Fallbacks)
-		fallback, err := s.readMetadata(ctx, upload, &version, isComplete && !hasClientMetadata(replaced))
+		fallback, err := s.readMetadata(ctx, upload, &version, isComplete)
 		if err == nil && fallback != nil && !isComplete {
 			encryption := &bucket.Object{ObjectRef: fallback.ObjectRef}
 			s.bucket.ShareEncryption(&fallback.Metadata, &encryption.Metadata)

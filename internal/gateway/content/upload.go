@@ -34,9 +34,9 @@ type Upload struct {
 	// Described, if set, is the result of a HEAD that the caller has just sent. It spares one of the same version.
 	Described *bucket.Object
 	// Replaced, if set, is the version of the file that had the name before. It takes precedence over
-	// Origin, unless only that has metadata from an object client.
+	// Origin, unless that has metadata from an object client.
 	Replaced *model.ObjectRef
-	// Fallbacks rank between Replaced and Origin. Those that the gateway may not read are skipped.
+	// Fallbacks rank between Replaced and Origin, the last one highest. Those that the gateway may not read are skipped.
 	Fallbacks []model.ObjectRef
 	// EncryptionSources are Fallbacks that pass on only their encryption.
 	EncryptionSources []model.ObjectRef

@@ -149,6 +149,9 @@ func replaceContent(
 	} else {
 		entry.AddImportedRevision(txn, object)
 		entry.Writer = request.Writer
+		if directory.Listed && txn.ClusterVersion >= 5 { // The first listing has found the exports of earlier clusters.
+			entry.Writer = min(entry.Writer, keytable.WriterUnknown)
+		}
 	}
 	entry.Superseded = vacatedWrites
 	if replacesOtherFile && replacesMovedFile { // The permissions are not known yet.
@@ -246,8 +249,14 @@ func resolveImportedAttributes(
 			previous = new(replaced.GetKeyAttributes(txn.ClusterVersion))
 		}
 	} else if isNameWithoutFile(txn, replaced, request) && request.Kind == model.KindFile && request.Previous != "" {
-		if former := namespace.TakeFormerFile(txn, location); former != nil {
+		_, former := namespace.FindFormerFile(txn, location)
+		if former != nil {
 			previous = &former.Attributes
+		}
+		// A version that becomes a copy leaves the record to the next file of the name.
+		isCopy := request.Mode == keytable.ImportShadowed || request.Mode == keytable.ImportUnseen
+		if !isCopy || txn.ClusterVersion < 5 {
+			namespace.TakeFormerFile(txn, location)
 		}
 	}
 	attributes := request.Attributes

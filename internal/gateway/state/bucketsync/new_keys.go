@@ -112,6 +112,9 @@ func verifyEntry(txn *statemachine.Txn, entry *namespace.Entry, metadata *namesp
 		entry.Sync.HasUnreadPredecessor = false
 	} else {
 		entry.Verify(metadata)
+		if txn.ClusterVersion >= 5 { // The key is new in a listed directory, so no earlier cluster has exported it.
+			entry.Writer = min(entry.Writer, keytable.WriterUnknown)
+		}
 	}
 	namespace.PutEntry(txn, entry)
 	if object := metadata.Object; object != nil {

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple EntrySync FormerFile DirectorySync PrefixOrder PrefixUpdate ExportSource DirectoryList
-//msgp:vartuple Metadata DirectoryPage
+//msgp:vartuple Metadata DirectoryPage Vacancy
 //msgp:vartuple DirectoryRecords UncheckedPrefix DirectoryMove FormerPath OriginalBase PermissionChange
 //msgp:replace model.User with:uint32
 //msgp:replace keytable.Writer with:uint8
@@ -58,8 +58,8 @@ type EntrySync struct {
 	// FormerSource is, in an entry that needs metadata, the unread version at another key that Source replaced during a
 	// move.
 	FormerSource *model.ObjectRef
-	// Fallbacks supply what Replaced lacks, in this order. They are left by renames and replacements that had no export of
-	// their own.
+	// Fallbacks are left by renames and replacements that had no export of their own. Of Replaced, these and Source, the
+	// last one with metadata of an object client supplies it.
 	Fallbacks []model.ObjectRef
 	// OriginalKey is that of the name that a conflict copy has lost, until its export has inherited the metadata of that
 	// name.
@@ -118,6 +118,16 @@ type FormerFile struct {
 	Attributes model.Attributes
 	// Fallbacks become EntrySync.Fallbacks.
 	Fallbacks []model.ObjectRef
+	// Vacancy is nil if any next file of the name inherits Object.
+	Vacancy *Vacancy
+}
+
+// Vacancy says who took a file from its name, and when. Time is in Unix nanoseconds.
+type Vacancy struct {
+	Host      string
+	User      model.User
+	ShardTime model.ShardTime
+	Time      int64
 }
 
 // Coverage says how much of the bucket a directory reflects. It only gains bits.

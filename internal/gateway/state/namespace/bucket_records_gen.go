@@ -1705,8 +1705,8 @@ func (z *ExportSource) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FormerFile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Object.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Object")
@@ -1722,6 +1722,15 @@ func (z *FormerFile) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Fallbacks[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Fallbacks", za0001)
+			return
+		}
+	}
+	if z.Vacancy == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Vacancy.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Vacancy")
 			return
 		}
 	}
@@ -1774,6 +1783,25 @@ func (z *FormerFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Vacancy = nil
+		} else {
+			if z.Vacancy == nil {
+				z.Vacancy = new(Vacancy)
+			}
+			bts, err = z.Vacancy.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vacancy")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1791,6 +1819,11 @@ func (z *FormerFile) Msgsize() (s int) {
 	s = 1 + z.Object.Msgsize() + z.Attributes.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Fallbacks {
 		s += z.Fallbacks[za0001].Msgsize()
+	}
+	if z.Vacancy == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Vacancy.Msgsize()
 	}
 	return
 }
@@ -2627,5 +2660,84 @@ func (z *UncheckedPrefix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z UncheckedPrefix) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Vacancy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Host)
+	o = msgp.AppendUint32(o, uint32(z.User))
+	o, err = z.ShardTime.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ShardTime")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Vacancy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Host, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Host")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User")
+				return
+			}
+			z.User = model.User(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ShardTime.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShardTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Vacancy) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Host) + msgp.Uint32Size + z.ShardTime.Msgsize() + msgp.Int64Size
 	return
 }

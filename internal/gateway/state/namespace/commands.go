@@ -8,6 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
+//msgp:replace model.User with:uint32
 //msgp:vartuple Origin CreateCommand SaveCommand SetAttributesCommand RemoveCommand RenameCommand LockCommand Result
 //msgp:vartuple RootSettings Reclamation FileQuery DirectoryQuery LeaseList LockInfo LockList ConflictInfo ConflictList
 //msgp:vartuple FenceOutcome Touch Touches Removal PendingRename RenameDecision RenameQueue
@@ -232,6 +233,9 @@ type RenameDecision struct {
 	ID     model.RequestID
 	Source model.Location
 	Result Result
+	// Host and User have sent the request.
+	Host string
+	User model.User
 }
 
 // RenameQueue serializes the renames that change a directory's parent. Only the first one runs.

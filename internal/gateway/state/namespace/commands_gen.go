@@ -1408,8 +1408,8 @@ func (z *RenameCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenameDecision) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1425,6 +1425,8 @@ func (z *RenameDecision) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Result")
 		return
 	}
+	o = msgp.AppendString(o, z.Host)
+	o = msgp.AppendUint32(o, uint32(z.User))
 	return
 }
 
@@ -1461,6 +1463,26 @@ func (z *RenameDecision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Host, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Host")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User")
+				return
+			}
+			z.User = model.User(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1475,7 +1497,7 @@ func (z *RenameDecision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameDecision) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Result.Msgsize()
+	s = 1 + z.ID.Msgsize() + z.Source.Msgsize() + z.Result.Msgsize() + msgp.StringPrefixSize + len(z.Host) + msgp.Uint32Size
 	return
 }
 

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"slices"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -13,8 +14,12 @@ import (
 // unstated comes from the file that had the name before: object metadata for a file write, and
 // permissions for an object write.
 
-// maxFallbackCount bounds the length of EntrySync.Fallbacks, each of which costs an export a HEAD.
-const maxFallbackCount = 8
+const (
+	// maxFallbackCount bounds the length of EntrySync.Fallbacks, each of which costs an export a HEAD.
+	maxFallbackCount = 8
+	// vacancyLifetime is how long a vacated name passes on its object metadata.
+	vacancyLifetime = 10 * time.Second
+)
 
 // makeFormerFileKey returns a key among the forwarding records, with which it is reclaimed.
 func makeFormerFileKey(generation uint64, location model.Location) []byte {
@@ -28,6 +33,33 @@ func recordFormerFile(txn *statemachine.Txn, entry *Entry) {
 		former := &FormerFile{Object: origins[0], Attributes: attributes, Fallbacks: origins[1:]}
 		kv.SetRecord(txn, makeFormerFileKey(GetGeneration(txn), entry.location), former)
 	}
+}
+
+// recordVacancy follows the unlink or the rename by remover that has left location without a file. The next file is a
+// new version of the same document only if remover creates it at once.
+func recordVacancy(txn *statemachine.Txn, location model.Location, remover Author) {
+	if txn.ClusterVersion < 5 {
+		return
+	}
+	if key, former := FindFormerFile(txn, location); former != nil && former.Vacancy == nil {
+		former.Vacancy = &Vacancy{
+			Host: remover.host, User: remover.user, Time: txn.Time,
+			ShardTime: model.ShardTime{Shard: txn.Shard, Term: txn.Term, Uptime: txn.Uptime},
+		}
+		kv.SetRecord(txn, key, former)
+	}
+}
+
+// passesMetadataTo reports whether a file that writer puts at the name now inherits. v may be nil.
+func (v *Vacancy) passesMetadataTo(txn *statemachine.Txn, writer Author) bool {
+	if v == nil {
+		return true
+	}
+	age := time.Duration(txn.Uptime - v.ShardTime.Uptime)
+	if v.ShardTime.Term != txn.Term { // The boot clocks of two leaders cannot be compared.
+		age = time.Duration(txn.Time - v.Time).Abs()
+	}
+	return writer == Author{v.Host, v.User} && age <= vacancyLifetime
 }
 
 // GetKeyAttributes returns the attributes that a write over the current version of the key of e keeps. Until the export
@@ -54,7 +86,7 @@ func isNarrowerForNewOwner(next, previous model.Attributes) bool {
 	return next.UID != previous.UID && previous.Mode&readMask != 0 && restricted == next
 }
 
-// listOrigins returns the versions that can have the metadata of the entry, in the order of their precedence.
+// listOrigins returns the versions that can have the metadata of the entry, in ascending order of precedence.
 func (s *EntrySync) listOrigins() []model.ObjectRef {
 	if s.Source == nil {
 		return s.listPendingOrigins()
@@ -70,8 +102,7 @@ func (s *EntrySync) listPendingOrigins() (origins []model.ObjectRef) {
 	return append(origins, s.Fallbacks...)
 }
 
-// prependOrigins gives origins, which must not be empty, precedence over those that the next export has to inherit
-// already.
+// prependOrigins ranks origins, which must not be empty, below those that the next export has to inherit already.
 func (s *EntrySync) prependOrigins(origins ...model.ObjectRef) {
 	pending := s.listPendingOrigins()
 	s.Replaced, s.Fallbacks = &origins[0], nil
@@ -130,8 +161,8 @@ func TakeFormerFile(txn *statemachine.Txn, location model.Location) *FormerFile 
 	return former
 }
 
-// inheritObjectMetadata runs when a file program gives entry a name, before entry is stored.
-func inheritObjectMetadata(txn *statemachine.Txn, entry *Entry) {
+// inheritObjectMetadata runs when writer gives entry a name, before entry is stored.
+func inheritObjectMetadata(txn *statemachine.Txn, entry *Entry, writer Author) {
 	if entry.Stat.Kind != model.KindFile {
 		return
 	}
@@ -140,8 +171,10 @@ func inheritObjectMetadata(txn *statemachine.Txn, entry *Entry) {
 		if txn.ClusterVersion >= 4 {
 			entry.Sync.ReplacedPermissions = new(former.Attributes.GetPermissions())
 		}
-		entry.Sync.prependOrigins(append([]model.ObjectRef{former.Object}, former.Fallbacks...)...)
-	} else if write := entry.Superseded; write != nil && write.Object != nil { // The name has been vacant for minutes.
+		if former.Vacancy.passesMetadataTo(txn, writer) {
+			entry.Sync.prependOrigins(append([]model.ObjectRef{former.Object}, former.Fallbacks...)...)
+		}
+	} else if write := entry.Superseded; write != nil && write.Object != nil && txn.ClusterVersion < 5 {
 		entry.Sync.prependOrigins(*write.Object)
 	}
 }

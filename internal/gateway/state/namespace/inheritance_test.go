@@ -2,6 +2,7 @@ package namespace_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,7 +11,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
-	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
 var document = locate(root, "document")
@@ -47,17 +47,41 @@ func TestPermissionsThatWereReadDuringImportsApplyUnlessOneStatedAny(t *testing.
 	}
 }
 
-func TestObjectMetadataStaysWithANameThatWasVacantForMinutes(t *testing.T) {
-	for _, created := range []model.Location{document, locate(root, "temporary")} {
-		h := newSimulation(t).addHost("h1")
-		mustCall(h.simulation, namespace.StartRounds.Operation, root.Home(), &wire.Empty{})
-		h.importDocument("tagged", keytable.Import{})
-		require.NoError(t, h.renameEntry(document, locate(root, "backup")))
-		for generation := range uint64(4) {
-			mustCall(h.simulation, namespace.Reclaim.Operation, root.Home(), &namespace.Reclamation{Generation: generation})
+func TestVacatedNamePassesItsMetadataOnlyToItsRemoverWithinTenSeconds(t *testing.T) {
+	tagged := &model.ObjectRef{Key: document.Name, Version: "tagged", Size: 1}
+	for name, test := range map[string]struct {
+		delay    time.Duration
+		writer   string
+		expected *model.ObjectRef
+	}{
+		"at once":      {10 * time.Second, "h0", tagged},
+		"later":        {11 * time.Second, "h0", nil},
+		"another host": {0, "h1", nil},
+	} {
+		for _, created := range []model.Location{document, temporaryFile} {
+			for _, isUnlinked := range []bool{false, true} {
+				h := newRaceHost(t, 5)
+				h.importDocument("tagged", keytable.Import{})
+				if isUnlinked {
+					h.unlinkDocument(protocol.LastRead{})
+				} else {
+					require.NoError(t, h.renameEntry(document, locate(root, "backup")))
+				}
+				h.advanceClock(test.delay)
+				writer := h.addHost(test.writer)
+				writer.createFile(created, "new")
+				require.NoError(t, writer.renameEntry(created, document))
+				require.Equal(t, test.expected, h.getDocument().Sync.Replaced, name)
+			}
 		}
-		h.createFile(created, "new")
-		require.NoError(t, h.renameEntry(created, document))
-		require.Equal(t, &model.ObjectRef{Key: document.Name, Version: "tagged", Size: 1}, h.getDocument().Sync.Replaced)
 	}
+}
+
+func TestShadowedVersionLeavesTheMetadataOfAVacatedName(t *testing.T) {
+	h := newRaceHost(t, 5)
+	h.importDocument("tagged", keytable.Import{})
+	require.NoError(t, h.renameEntry(document, locate(root, "backup")))
+	h.importDocument("upload", keytable.Import{Mode: keytable.ImportUnseen})
+	h.createFile(document, "new")
+	require.Equal(t, &model.ObjectRef{Key: document.Name, Version: "tagged", Size: 1}, h.getDocument().Sync.Replaced)
 }

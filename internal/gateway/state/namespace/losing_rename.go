@@ -106,7 +106,7 @@ func (e *Entry) takeContent(txn *statemachine.Txn, donor *Entry) {
 	e.Imported = donor.Imported
 	e.Superseded = donor.Superseded
 	e.FirstStamp = donor.FirstStamp
-	e.FirstMove = donor.FirstMove
+	e.FirstMove, e.CopyStamp = donor.FirstMove, donor.CopyStamp
 	e.SaveTime, e.MovedImport = donor.SaveTime, nil
 	e.adoptImportStamps(txn, donor.Stat.Inode)
 	if donor.isLastImport(donor.Superseded) {

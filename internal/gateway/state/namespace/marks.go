@@ -27,7 +27,7 @@ func onEntryChanged(txn *statemachine.Txn, directory *Directory, entry *Entry, w
 // onEntryArrived runs on the target shard of a rename, before the entry is stored.
 func onEntryArrived(txn *statemachine.Txn, directory *Directory, entry *Entry, writer Author) {
 	entry.Sync.setAuthor(writer)
-	inheritObjectMetadata(txn, entry)
+	inheritObjectMetadata(txn, entry, writer)
 	if entry.IsDirectory() {
 		PrefixUpdated.Send(txn, entry.Stat.Inode.Home(), MakePrefixUpdate(directory, entry))
 	} else if !entry.Unsaved {

@@ -126,7 +126,7 @@ func resumeEntry(
 	}
 	directory := LoadParent(txn, entry)
 	entry.State, entry.Provisional = EntryLive, &Provisional{Epoch: epoch, Resumable: true}
-	inheritObjectMetadata(txn, entry)
+	inheritObjectMetadata(txn, entry, Author{}) // A suspension is no Vacancy.
 	PutEntry(txn, entry)
 	TouchDirectory(txn, directory, entry)
 	return resolution{entry: entry, directory: directory}, true

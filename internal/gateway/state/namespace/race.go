@@ -126,7 +126,7 @@ func (e *Entry) supersede(write *ObjectWrite) {
 
 // stampImport records that the content of e is an object write.
 func (e *Entry) stampImport(txn *statemachine.Txn) {
-	e.SaveTime, e.MovedImport = nil, nil
+	e.SaveTime, e.MovedImport, e.CopyStamp = nil, nil, nil
 	e.Creator, e.Began, e.FirstMove, e.FirstStamp, e.Imported, e.Superseded = 0, nil, nil, nil, makeStamp(txn), nil
 	e.Imported.Inode, e.Stat.ImportIndex = e.Stat.Inode, e.getObjectWrite().getIndex()
 	e.Writer = keytable.WriterObjectClient
@@ -139,9 +139,12 @@ func (e *Entry) AddCopiedRevision(txn *statemachine.Txn, object *model.ObjectRef
 	began, firstMove, imported := e.Began, e.FirstMove, e.getImportStamp()
 	writer := min(e.Writer, keytable.WriterUnknown)
 	previous, source, isEditOfImport := e.Stat, e.Sync.Source, e.IsEditOfImport
-	saveTime := e.SaveTime
+	saveTime, copyStamp := e.SaveTime, e.CopyStamp
 	e.AddImportedRevision(txn, object)
-	e.IsEditOfImport, e.SaveTime = isEditOfImport, saveTime
+	e.IsEditOfImport, e.SaveTime, e.CopyStamp = isEditOfImport, saveTime, copyStamp
+	if txn.ClusterVersion >= 5 && (source == nil || source.ETag != object.ETag) {
+		e.CopyStamp = new(*e.Imported)
+	}
 	if txn.ClusterVersion >= 3 && source != nil && source.ETag != "" && source.ETag == object.ETag &&
 		source.Size == object.Size {
 		e.Stat.AppendBase, e.Stat.CopyFloor = previous.AppendBase, cmp.Or(previous.CopyFloor, previous.ImportRevision+1)

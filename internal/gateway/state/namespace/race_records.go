@@ -27,6 +27,8 @@ type ObjectWrite struct {
 	IsRetained bool
 	// ImportRevision is the revision that the import gave the inode of Stamp, or 0 if that is unknown.
 	ImportRevision model.Revision
+	// VacatedDeadline is VacatedExpiry on the leader's boot clock, or nil.
+	VacatedDeadline *model.ShardTime
 }
 
 // RemovedDirectory has the fields of DirectorySync that outlive a directory.

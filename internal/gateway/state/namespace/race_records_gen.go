@@ -147,8 +147,8 @@ func (z *ClockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Stamp.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stamp")
@@ -200,6 +200,15 @@ func (z *ObjectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "ImportRevision")
 		return
+	}
+	if z.VacatedDeadline == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.VacatedDeadline.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "VacatedDeadline")
+			return
+		}
 	}
 	return
 }
@@ -331,6 +340,25 @@ func (z *ObjectWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.VacatedDeadline = nil
+		} else {
+			if z.VacatedDeadline == nil {
+				z.VacatedDeadline = new(model.ShardTime)
+			}
+			bts, err = z.VacatedDeadline.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "VacatedDeadline")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -358,6 +386,11 @@ func (z *ObjectWrite) Msgsize() (s int) {
 		s += z.Vacated.Msgsize()
 	}
 	s += msgp.Int64Size + msgp.BoolSize + z.ImportRevision.Msgsize()
+	if z.VacatedDeadline == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.VacatedDeadline.Msgsize()
+	}
 	return
 }
 

@@ -110,6 +110,9 @@ type Entry struct {
 	ForeignChanges protocol.AttributeMask
 	// SquashedReadLimit exceeds each revision that other users than root could read, once they no longer can.
 	SquashedReadLimit model.Revision
+	// CopyStamp is that of the last import that counts as a copy in place although its ETag differs, or nil. Its bytes
+	// can be new, so its race window starts then.
+	CopyStamp *Stamp
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

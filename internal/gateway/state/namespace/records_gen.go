@@ -358,8 +358,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 38
-	o = append(o, 0xdc, 0x0, 0x26)
+	// array header, size 39
+	o = append(o, 0xdc, 0x0, 0x27)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -580,6 +580,15 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "SquashedReadLimit")
 		return
+	}
+	if z.CopyStamp == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.CopyStamp.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyStamp")
+			return
+		}
 	}
 	return
 }
@@ -1174,6 +1183,25 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.CopyStamp = nil
+		} else {
+			if z.CopyStamp == nil {
+				z.CopyStamp = new(Stamp)
+			}
+			bts, err = z.CopyStamp.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopyStamp")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1276,6 +1304,11 @@ func (z *Entry) Msgsize() (s int) {
 		s += z.PendingDelivery.Msgsize()
 	}
 	s += msgp.Uint8Size + z.SquashedReadLimit.Msgsize()
+	if z.CopyStamp == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CopyStamp.Msgsize()
+	}
 	return
 }
 

@@ -34,6 +34,7 @@ func removeName(txn *statemachine.Txn, command *RemoveCommand) (*Result, error) 
 			preserveFileContent(txn, directory, entry, actionUnlink, request.LastRead)
 		}
 		unlinkEntry(txn, directory, entry, remover, 0)
+		recordVacancy(txn, entry.location, Author{command.Origin.Host, request.User})
 		TouchDirectory(txn, directory, entry)
 		return newChangeResult(protocol.OutcomeApplied, directory, entry), nil
 	}

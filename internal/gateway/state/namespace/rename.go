@@ -174,9 +174,11 @@ func relinkDirectory(txn *statemachine.Txn, rename *PendingRename) {
 func decideRename(txn *statemachine.Txn, rename *PendingRename, result *Result) {
 	request := &rename.Command.Request
 	result.Prefix = rename.TargetPrefix
-	renameDecided.Send(txn, request.Source.Directory.Home(), &RenameDecision{
-		ID: request.ID, Source: request.Source, Result: *result,
-	})
+	decision := &RenameDecision{ID: request.ID, Source: request.Source, Result: *result}
+	if txn.ClusterVersion >= 5 {
+		decision.Host, decision.User = rename.Command.Origin.Host, request.User
+	}
+	renameDecided.Send(txn, request.Source.Directory.Home(), decision)
 	if rename.changesAncestry() {
 		renameDequeued.Send(txn, model.RootDirectory.Home(), &wire.Empty{})
 	}
@@ -188,6 +190,9 @@ func finishRename(txn *statemachine.Txn, decision *RenameDecision) {
 	isRenamed := decision.Result.Code == status.OK && decision.Result.Step == StepDone
 	if settleSentLocks(txn, entry.GetRef(), isRenamed); isRenamed {
 		onEntryLeft(txn, directory, entry, byReplacement)
+		if decision.Host != "" {
+			recordVacancy(txn, entry.location, Author{decision.Host, decision.User})
+		}
 		DeleteEntry(txn, entry)
 		forwardRename(txn, entry, decision.Result.Reply.Location)
 		// The host shows the target's time for both directories until their entries have a later one.

@@ -120,13 +120,15 @@ func judgeReplacement(txn *statemachine.Txn, r *replacement, v victim) verdict {
 		return verdictReplace
 	case order == writeOverlapsSource, r.hasReadOnlyBefore(v):
 		return verdictConflictCopy
-	case r.hasReadWrite(v), v.write.IsExport, v.write.IsRetained, r.action == actionPrepareTruncation:
+	case r.hasReadWrite(v), v.write.IsRetained, r.action == actionPrepareTruncation:
 		return verdictReplace
-	case order == writeFollowsSource:
+	case v.write.IsExport && txn.ClusterVersion < 5:
+		return verdictReplace
+	case order == writeFollowsSource && !v.write.IsExport: // The window applies, since a client can copy the metadata.
 		return verdictRetainedCopy
 	case !r.destroysBytesOf(v), r.action == actionUnlink && !r.read.MayBeForgotten:
 		return verdictReplace
-	case isWithinRaceWindow(txn, v.getImportStamp(), v.entry.FirstMove, v.write.Object.Size):
+	case isWithinRaceWindow(txn, v.getImportStamp(), v.getMoveStamp(), v.write.Object.Size):
 		return verdictRetainedCopy
 	}
 	return verdictReplace
@@ -231,7 +233,7 @@ func (r *replacement) listVictims(
 			addWrite(lastWrite, roleLastWrite)
 		}
 		for write := lastWrite; write != nil && write.Vacated != nil; write = write.Vacated {
-			if txn.Time < write.Vacated.VacatedExpiry {
+			if write.Vacated.isRemembered(txn) {
 				addWrite(write.Vacated, roleVacatedWrite)
 			}
 		}
@@ -371,9 +373,17 @@ func (v victim) isInEntry() bool {
 
 func (v victim) getImportStamp() *Stamp {
 	if v.role == roleMovedWrite {
-		return v.entry.FirstStamp
+		return cmp.Or(v.entry.CopyStamp, v.entry.FirstStamp)
 	}
 	return &v.write.Stamp
+}
+
+// getMoveStamp returns a stamp that follows the import of the write of v, or nil.
+func (v victim) getMoveStamp() *Stamp {
+	if copied := v.entry.CopyStamp; copied != nil && !precedesLogically(copied, v.entry.FirstMove) {
+		return nil
+	}
+	return v.entry.FirstMove
 }
 
 // hasReadOnlyBefore reports whether the process has read the file before the write of v, and not since.

@@ -225,3 +225,45 @@ func TestRequestThatRetainsWaitsForTheCurrentPrefixOfItsDirectory(t *testing.T) 
 	require.Equal(t, "older saved", h.readFile(older)+" "+h.readFile(saved))
 	require.Empty(t, namespace.ListRetainedCopies(h.States[directory.Home()], "", 1))
 }
+
+func TestUnprovenCopyInPlaceHasItsOwnRaceWindowAfterARename(t *testing.T) {
+	h := newRaceHost(t, 5)
+	h.importDocument("old", keytable.Import{})
+	h.advanceClock(time.Hour)
+	sequence := mustCall(h.simulation, keytable.GetRecord.Operation, root.Home(),
+		&keytable.KeyQuery{Key: document.Name}).Record.Sequence
+	upload := &keytable.Import{
+		Directory: root, Kind: model.KindFile, HasSameBytes: true,
+		Version: keytable.Version{ID: "upload", ETag: "other-2", Size: 1},
+	}
+	mustCall(h.simulation, keytable.Apply.Operation, root.Home(), &keytable.TransitionBatch{
+		Transitions: []keytable.Transition{{Key: document.Name, Sequence: sequence, Import: upload}},
+	})
+	require.NoError(t, h.renameEntry(document, temporaryFile))
+	truncation := h.newSave(h.openFile(temporaryFile), 0, "")
+	truncation.Retained, truncation.Size, truncation.Writes = 0, 0, nil
+	h.saveFile(truncation)
+	require.Equal(t, []string{"retained unread-object"}, h.listCopies())
+}
+
+func TestUnreadPutWithTheMetadataOfAnExportIsRetained(t *testing.T) {
+	h := newRaceHost(t, 5)
+	h.importDocument("put", keytable.Import{Writer: keytable.WriterGateway, WriteTime: h.Time, StoreTime: h.Time})
+	h.saveFile(h.newTruncation())
+	require.Equal(t, []string{"retained unread-object"}, h.listCopies())
+}
+
+func TestStepOfTheWallClockDoesNotEndTheMemoryOfAnUnlinkedPut(t *testing.T) {
+	h := newRaceHost(t, 5)
+	h.importObject(0)
+	h.unlinkDocument(protocol.LastRead{})
+	h.Time += int64(time.Hour)
+	for _, version := range []model.VersionID{"", "second"} { // the gateway's delete, and a PUT
+		h.importDocument(version, keytable.Import{})
+	}
+	require.NotNil(t, h.getDocument().Superseded)
+	truncation := h.newTruncation()
+	truncation.LastRead.Exists = true
+	h.saveFile(truncation)
+	require.Equal(t, []string{"conflict unseen-object", "conflict unseen-object"}, h.listCopies())
+}

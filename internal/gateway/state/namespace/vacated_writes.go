@@ -22,13 +22,26 @@ const (
 
 // setVacatedExpiry runs when a file program takes the file of w, which may be nil, from its name.
 func (w *ObjectWrite) setVacatedExpiry(txn *statemachine.Txn, isUnlinked bool) {
-	switch {
-	case w == nil:
-	case isUnlinked:
-		w.VacatedExpiry = txn.Time + int64(unlinkedWriteLifetime)
-	default:
-		w.VacatedExpiry = txn.Time + int64(movedWriteLifetime)
+	if w == nil {
+		return
 	}
+	lifetime := int64(movedWriteLifetime)
+	if isUnlinked {
+		lifetime = int64(unlinkedWriteLifetime)
+	}
+	w.VacatedExpiry = txn.Time + lifetime
+	if txn.ClusterVersion >= 5 {
+		w.VacatedDeadline = &model.ShardTime{Shard: txn.Shard, Term: txn.Term, Uptime: txn.Uptime + lifetime}
+	}
+}
+
+// isRemembered reports whether w still counts as the Vacated of a later write. The wall clock decides only after a
+// change of the leader.
+func (w *ObjectWrite) isRemembered(txn *statemachine.Txn) bool {
+	if deadline := w.VacatedDeadline; deadline != nil && deadline.Shard == txn.Shard && deadline.Term == txn.Term {
+		return txn.Uptime < deadline.Uptime
+	}
+	return txn.Time < w.VacatedExpiry
 }
 
 // FindVacatedWrites returns the ObjectWrite.Vacated of an import to location. replaced is the entry there, or nil.
@@ -44,7 +57,7 @@ func FindVacatedWrites(
 		write = write.Vacated
 	}
 	for next, count := &first, 0; write != nil && count < maxVacatedWriteCount; write = write.Vacated {
-		if write.Object != nil && !write.IsExport && txn.Time < write.VacatedExpiry {
+		if write.Object != nil && !write.IsExport && write.isRemembered(txn) {
 			element := *write
 			element.Vacated = nil
 			*next, next, count = &element, &element.Vacated, count+1
