@@ -87,7 +87,7 @@ type Client struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
-	deadline atomic.Pointer[sharedDeadline]
+	deadline atomic.Pointer[callContext]
 
 	// background is read-locked by the work that changes the gateways' state without a turn of the observer, and locked
 	// by Suspend.
@@ -131,12 +131,6 @@ type Client struct {
 	heldChunks sync.Map
 	// chunkReleases maps each chunkref.Ref that the last pin interval released to a channel that the call's end closes.
 	chunkReleases sync.Map
-}
-
-type sharedDeadline struct {
-	ctx        context.Context
-	cancel     context.CancelFunc
-	createTime time.Duration
 }
 
 // NewClient does no I/O. mux must serve the connections of router. The caller must call Connect or Restore, and then
@@ -225,11 +219,10 @@ func (c *Client) NewCallContext() context.Context {
 	now := clock.Now()
 	current := c.deadline.Load()
 	if current == nil || now-current.createTime > deadlineGranularity {
-		current = &sharedDeadline{createTime: now}
-		current.ctx, current.cancel = context.WithTimeout(c.ctx, c.config.Timeout+deadlineGranularity)
+		current = newCallContext(c.ctx, c.config.Timeout+deadlineGranularity)
 		c.deadline.Store(current)
 	}
-	return current.ctx
+	return current
 }
 
 // keepFiles keeps the gateways from reclaiming the chunks and forwarding records that open files need.

@@ -7,6 +7,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/handle"
+	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -159,14 +160,18 @@ func (h *openHandle) uploadSegment(segment *handle.Segment) {
 	if len(segment.Data) == chunkref.MaxSize {
 		h.writing.fullCount++
 	}
-	directory, data := h.getTarget().Location.Directory, segment.Data
-	s.buffers.uploads[segment] = make(chan struct{})
-	go func() { // ends at the latest when h fails or the Session closes
-		ref, err := s.remote.WriteChunk(directory, data, stripe, func() bool {
+	upload := remote.Upload{
+		Directory: h.getTarget().Location.Directory, Data: segment.Data, Stripe: stripe,
+		IsPipelined: len(s.buffers.uploads) > 0,
+		IsAbandoned: func() bool {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			return h.Failure() != nil
-		})
+		},
+	}
+	s.buffers.uploads[segment] = make(chan struct{})
+	go func() { // ends at the latest when h fails or the Session closes
+		ref, err := s.remote.WriteChunk(upload)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		h.finishUpload(segment, ref, err)

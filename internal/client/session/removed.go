@@ -226,7 +226,9 @@ func (h *openHandle) moveInlineBytes(ctx context.Context, extents model.Extents)
 	}
 	s, directory := h.session, h.inode.Ref.Location.Directory
 	ref, err := fetchUnlocked(s, func() (*chunkref.Ref, error) {
-		return s.remote.WriteChunk(directory, data, 0, func() bool { return ctx.Err() != nil })
+		return s.remote.WriteChunk(remote.Upload{
+			Directory: directory, Data: data, IsAbandoned: func() bool { return ctx.Err() != nil },
+		})
 	})
 	var offset uint64
 	for index := range extents {

@@ -18,10 +18,18 @@ type idleChunks struct {
 	term      uint64
 	updatedAt time.Duration
 	idleTimes map[chunkref.Ref]time.Duration
+	usages    map[chunkref.Ref]chunkref.Usage
+	// pinned has the chunks that a reader or a writer has pinned since they are idle.
+	pinned refSet
+}
+
+// isUnused reports whether ref was saved, and nobody is known to need it.
+func (c *idleChunks) isUnused(ref chunkref.Ref) bool {
+	return c.usages[ref].WasReferenced && !c.usages[ref].HasHolders && !c.pinned[ref]
 }
 
 // trackIdleChunks advances the idle times of a shard that this node leads.
-func (s *Store) trackIdleChunks(shardID statemachine.ShardID, unreferenced []chunkref.Ref) {
+func (s *Store) trackIdleChunks(shardID statemachine.ShardID, unreferenced map[chunkref.Ref]chunkref.Usage) {
 	leader, err := s.node.GetLeader(shardID)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -29,26 +37,36 @@ func (s *Store) trackIdleChunks(shardID statemachine.ShardID, unreferenced []chu
 		delete(s.idle, shardID)
 		return
 	}
-	current := &idleChunks{leader.Term, clock.Now(), make(map[chunkref.Ref]time.Duration, len(unreferenced))}
+	current := &idleChunks{
+		term: leader.Term, updatedAt: clock.Now(), idleTimes: make(map[chunkref.Ref]time.Duration, len(unreferenced)),
+		usages: unreferenced, pinned: refSet{},
+	}
 	previous := s.idle[shardID]
 	if previous == nil || previous.term != leader.Term {
 		previous = &idleChunks{}
 	}
 	// The cap keeps a pause of this process, during which nobody could pin, from using up the grace period.
-	elapsed := min(current.updatedAt-previous.updatedAt, s.gracePeriod/4)
-	for _, ref := range unreferenced {
+	elapsed := min(current.updatedAt-previous.updatedAt, s.getUnusedGracePeriod()/4)
+	for ref, usage := range unreferenced {
+		if usage.WasReferenced && !previous.usages[ref].WasReferenced { // It was saved and exported between two passes.
+			current.idleTimes[ref] = 0
+			continue
+		}
 		idleTime, wasIdle := previous.idleTimes[ref]
 		if wasIdle {
 			idleTime += elapsed
 		}
 		current.idleTimes[ref] = idleTime
+		if previous.pinned[ref] {
+			current.pinned[ref] = true
+		}
 	}
 	s.idle[shardID] = current
 }
 
 // listExpiredLocked returns the chunks whose grace period is over, by the term-bound caller of their shard.
 func (s *Store) listExpiredLocked() map[statemachine.Caller][]chunkref.Ref {
-	expired := map[statemachine.Caller][]chunkref.Ref{}
+	expired, unusedGracePeriod := map[statemachine.Caller][]chunkref.Ref{}, s.getUnusedGracePeriod()
 	for shardID, idle := range s.idle {
 		leader, err := s.node.GetLeader(shardID)
 		if err != nil || leader.Term != idle.term {
@@ -56,7 +74,7 @@ func (s *Store) listExpiredLocked() map[statemachine.Caller][]chunkref.Ref {
 			continue
 		}
 		for ref, idleTime := range idle.idleTimes {
-			if idleTime >= s.gracePeriod {
+			if idleTime >= s.gracePeriod || idleTime >= unusedGracePeriod && idle.isUnused(ref) {
 				expired[leader] = append(expired[leader], ref)
 			}
 		}
@@ -87,7 +105,7 @@ func (s *Store) collectGarbage(ctx context.Context) error {
 			})
 			if err = errors.Join(err, callErr); callErr == nil {
 				// Each Collect charges a held chunk one grace period, so the next one must wait that long.
-				_, _, _ = s.restartGracePeriods(&chunkref.HoldRequest{Held: batch})
+				_, _, _ = s.restartGracePeriods(&chunkref.HoldRequest{Held: batch}, false)
 			}
 		}
 	}

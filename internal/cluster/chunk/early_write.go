@@ -58,7 +58,7 @@ func (s *Store) writeEarly(
 	var recordErr error
 	var commit sync.WaitGroup
 	commit.Go(func() {
-		recordErr = s.createRecordUrgently(ctx, record)
+		recordErr = s.createRecord(ctx, record, true)
 		isKept = recordErr == nil && clock.Now()-startTime < maxEarlyCommitLength
 		if !isKept {
 			cancel()
@@ -70,17 +70,4 @@ func (s *Store) writeEarly(
 		return 0, false, recordErr
 	}
 	return copyCount, true, err
-}
-
-// createRecordUrgently does not wait to share a Raft round, which costs far less than the chunk.
-func (s *Store) createRecordUrgently(ctx context.Context, record *chunkref.HoldRequest) error {
-	shardID := record.Held[0].Shard
-	leader, err := s.node.GetLeader(shardID)
-	if err == nil {
-		_, err = leader.CallWithUrgency(ctx, shardID, chunkref.CreateHeld.ID, record, true)
-	}
-	if err != nil {
-		_, err = chunkref.CreateHeld.Call(ctx, s.node, shardID, record)
-	}
-	return err
 }

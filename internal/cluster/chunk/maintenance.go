@@ -37,7 +37,9 @@ type inventory struct {
 	unrecorded refSet
 	// missing maps each record without an intact file to its usage.
 	missing      map[chunkref.Ref]chunkref.Usage
-	unreferenced []chunkref.Ref
+	unreferenced map[chunkref.Ref]chunkref.Usage
+	// reclaimableBytes is byteCount without the files that only an unsaved handle holds.
+	reclaimableBytes uint64
 	// hasAllRecords is false if the replica cannot be read yet.
 	hasAllRecords bool
 }
@@ -61,6 +63,7 @@ func (s *Store) runPass(ctx context.Context) (inventoryTime time.Duration, failu
 	}
 	s.missedInLastPass, s.missedInThisPass = s.missedInThisPass, refSet{}
 	var result Status
+	var reclaimableBytes uint64
 	abandoned := refSet{}
 	for shardID := statemachine.ShardID(1); int(shardID) <= topology.ShardCount(); shardID++ {
 		isHolder := slices.Contains(topology.Shards[shardID].ListHolders(), s.node.ID())
@@ -74,6 +77,7 @@ func (s *Store) runPass(ctx context.Context) (inventoryTime time.Duration, failu
 			s.trackIdleChunks(shardID, found.unreferenced)
 			result.FileCount += found.fileCount
 			result.ByteCount += found.byteCount
+			reclaimableBytes += found.reclaimableBytes
 			result.MissingCount += s.repairChunks(ctx, found.missing, abandoned)
 			s.early.excludeFiles(found.unrecorded)
 			err = s.removeSurplusFiles(ctx, topology, shardID, found.unrecorded, isHolder)
@@ -81,6 +85,7 @@ func (s *Store) runPass(ctx context.Context) (inventoryTime time.Duration, failu
 		failures = errors.Join(failures, err)
 	}
 	s.status.Store(&result)
+	s.updateSpace(result.ByteCount, reclaimableBytes)
 	s.abandoned.Store(&abandoned)
 	storedBytes.Set(float64(result.ByteCount))
 	missingChunks.Set(float64(result.MissingCount))
@@ -92,10 +97,14 @@ func (s *Store) takeInventory(shardID statemachine.ShardID, isHolder bool) (*inv
 	if err != nil {
 		return nil, err
 	}
-	found := &inventory{fileCount: len(files), unrecorded: files, missing: map[chunkref.Ref]chunkref.Usage{}}
+	found := &inventory{
+		fileCount: len(files), unrecorded: files, missing: map[chunkref.Ref]chunkref.Usage{},
+		unreferenced: map[chunkref.Ref]chunkref.Usage{},
+	}
 	for ref := range files {
 		found.byteCount += uint64(ref.Size)
 	}
+	found.reclaimableBytes = found.byteCount
 	if !isHolder {
 		return found, nil
 	}
@@ -104,7 +113,10 @@ func (s *Store) takeInventory(shardID statemachine.ShardID, isHolder bool) (*inv
 			found.missing[ref] = usage
 		}
 		if usage.ReferenceCount == 0 {
-			found.unreferenced = append(found.unreferenced, ref)
+			found.unreferenced[ref] = usage
+		}
+		if files[ref] && usage.HasHolders && !usage.WasReferenced {
+			found.reclaimableBytes -= uint64(ref.Size)
 		}
 		delete(files, ref)
 	})

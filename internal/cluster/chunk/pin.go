@@ -28,9 +28,9 @@ func (s *Store) ChangeHolds(ctx context.Context, holder uint64, held, released [
 	return s.callLeaders(ctx, pinMethod, chunkref.HoldRequest{Held: held, Released: released, Holder: holder})
 }
 
-// Confirm is Pin with a guarantee: if it returns nil, every chunk exists for a grace period from the
-// call. It returns status.DataLoss for a chunk that was collected. A command may add a reference to a
-// chunk of another shard only after Confirm, because chunkref.Check cannot see that shard.
+// Confirm is Pin with a guarantee: if it returns nil, every chunk exists for a grace period, which can be
+// shortened, from the call. It returns status.DataLoss for a chunk that was collected. A command may add a reference
+// to a chunk of another shard only after Confirm, because chunkref.Check cannot see that shard.
 func (s *Store) Confirm(ctx context.Context, refs []chunkref.Ref) error {
 	return s.callLeaders(ctx, confirmMethod, chunkref.HoldRequest{Held: refs})
 }
@@ -64,8 +64,11 @@ func (s *Store) callLeaders(
 	return group.Wait()
 }
 
-// restartGracePeriods pins request.Held. isTooLate is set if one is being collected.
-func (s *Store) restartGracePeriods(request *chunkref.HoldRequest) (leader *shard.Leader, isTooLate bool, err error) {
+// restartGracePeriods pins request.Held. With isInUse, no shortage of space shortens these periods. isTooLate is set if
+// one is being collected.
+func (s *Store) restartGracePeriods(
+	request *chunkref.HoldRequest, isInUse bool,
+) (leader *shard.Leader, isTooLate bool, err error) {
 	refs, named := request.Held, slices.Concat(request.Held, request.Released)
 	if len(named) == 0 {
 		return nil, false, status.Errorf(status.InvalidArgument, "the request names no chunk")
@@ -78,13 +81,14 @@ func (s *Store) restartGracePeriods(request *chunkref.HoldRequest) (leader *shar
 	if idle := s.idle[leader.Shard]; idle != nil {
 		for _, ref := range refs {
 			delete(idle.idleTimes, ref)
+			idle.pinned[ref] = idle.pinned[ref] || isInUse
 		}
 	}
 	return leader, slices.ContainsFunc(refs, func(ref chunkref.Ref) bool { return s.collecting[ref] }), nil
 }
 
 func (s *Store) servePin(ctx context.Context, _ *rpc.Conn, request *chunkref.HoldRequest) (*wire.Empty, error) {
-	leader, _, err := s.restartGracePeriods(request)
+	leader, _, err := s.restartGracePeriods(request, true)
 	hasEffect := false
 	if err == nil && request.Holder != 0 {
 		err = leader.Read(ctx, func(view *statemachine.View) { hasEffect = request.HasEffect(view) })
@@ -97,7 +101,7 @@ func (s *Store) servePin(ctx context.Context, _ *rpc.Conn, request *chunkref.Hol
 
 // serveConfirm reads the records after the pin and in its term, so no collection can come between them.
 func (s *Store) serveConfirm(ctx context.Context, _ *rpc.Conn, request *chunkref.HoldRequest) (*wire.Empty, error) {
-	leader, isTooLate, err := s.restartGracePeriods(request)
+	leader, isTooLate, err := s.restartGracePeriods(request, false)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,8 @@
 //  2. Each replica compares its files with its records, and fetches what it lacks. A former replica
 //     keeps a file until every current replica has it.
 //  3. The shard's leader deletes the record once the chunk has been neither referenced nor pinned
-//     for the grace period, unless it is held. Each replica then deletes its file.
+//     for the grace period, unless it is held. Each replica then deletes its file. The period is
+//     shorter while a disk is short of space (full_disk.go).
 package chunk
 
 import (
@@ -57,12 +58,14 @@ type refSet map[chunkref.Ref]bool
 
 // Store is one node's access to all chunks. It is safe for concurrent use.
 type Store struct {
-	node         *shard.Node
-	files        *fileStore
-	cache        writeCache
-	early        earlyFiles
-	gracePeriod  time.Duration
-	passInterval time.Duration
+	node          *shard.Node
+	files         *fileStore
+	cache         writeCache
+	early         earlyFiles
+	space         spaceState
+	gracePeriod   time.Duration
+	passInterval  time.Duration
+	recordTimeout time.Duration
 
 	laggingBytes *semaphore.Weighted
 	diskWrites   *semaphore.Weighted
@@ -92,15 +95,16 @@ func Open(node *shard.Node) (*Store, error) {
 		return nil, fmt.Errorf("open the chunk directory: %w", err)
 	}
 	s := &Store{
-		node:         node,
-		files:        files,
-		early:        earlyFiles{startTime: clock.Now(), storeTimes: map[chunkref.Ref]time.Duration{}},
-		gracePeriod:  chunkref.GracePeriod,
-		passInterval: defaultPassInterval,
-		laggingBytes: semaphore.NewWeighted(maxLaggingBytes),
-		diskWrites:   semaphore.NewWeighted(maxDiskWriteCount),
-		healthChecks: semaphore.NewWeighted(1),
-		idle:         map[statemachine.ShardID]*idleChunks{},
+		node:          node,
+		files:         files,
+		early:         earlyFiles{startTime: clock.Now(), storeTimes: map[chunkref.Ref]time.Duration{}},
+		gracePeriod:   chunkref.GracePeriod,
+		passInterval:  defaultPassInterval,
+		recordTimeout: defaultRecordTimeout,
+		laggingBytes:  semaphore.NewWeighted(maxLaggingBytes),
+		diskWrites:    semaphore.NewWeighted(maxDiskWriteCount),
+		healthChecks:  semaphore.NewWeighted(1),
+		idle:          map[statemachine.ShardID]*idleChunks{},
 	}
 	s.status.Store(&Status{})
 	s.abandoned.Store(&refSet{})
@@ -144,10 +148,15 @@ func (s *Store) serveStore(ctx context.Context, conn *rpc.Conn, request *storeRe
 	if err := request.Ref.Validate(s.node.ShardCount()); err != nil {
 		return nil, err
 	}
+	finishWrite, err := s.awaitSpace(ctx, len(request.Data))
+	defer finishWrite()
+	if err != nil {
+		return nil, err
+	}
 	if request.IsEarly {
 		s.early.addFile(request.Ref)
 	}
-	err := s.writeLocal(ctx, request.Ref, request.Data, conn.IsLocal())
+	err = s.writeLocal(ctx, request.Ref, request.Data, conn.IsLocal())
 	if !conn.IsLocal() && !s.cache.acceptsChunk(request.Ref, false) {
 		rpc.RecyclePayload(request.Data)
 	}

@@ -36,6 +36,10 @@ type testCluster struct {
 
 // startCluster starts 3 nodes. Their grace period never ends by itself; see setIdleTime.
 func startCluster(t *testing.T, replicaCount int) *testCluster {
+	return startClusterWith(t, replicaCount, func(*Store) {})
+}
+
+func startClusterWith(t *testing.T, replicaCount int, configure func(*Store)) *testCluster {
 	t.Parallel()
 	c := &testCluster{t: t}
 	c.Cluster = shardtest.Start(t, shardtest.Options{
@@ -49,7 +53,8 @@ func startCluster(t *testing.T, replicaCount int) *testCluster {
 		Setup: func(node *shard.Node) func(context.Context) {
 			store, err := Open(node)
 			require.NoError(t, err)
-			store.passInterval, store.gracePeriod = 20*time.Millisecond, time.Hour
+			store.passInterval, store.gracePeriod, store.recordTimeout = 20*time.Millisecond, time.Hour, time.Hour
+			configure(store)
 			c.stores.Store(node.ID(), store)
 			return store.Run
 		},

@@ -12,7 +12,11 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-const writeRetryDelay = 100 * time.Millisecond
+const (
+	writeRetryDelay = 100 * time.Millisecond
+	// defaultRecordTimeout covers a failover. Writes for a shard that stays down must not hold the memory of all others.
+	defaultRecordTimeout = 5 * time.Second
+)
 
 // Write stores 1 to chunkref.MaxSize bytes and takes ownership of data. It returns once they are
 // durable on a majority of the replicas of shardID, and retries until then or until ctx ends. It
@@ -21,7 +25,8 @@ func (s *Store) Write(ctx context.Context, shardID statemachine.ShardID, data []
 	return s.WriteHeld(ctx, shardID, data, 0)
 }
 
-// WriteHeld is Write for a chunk on which holder has a hold.
+// WriteHeld is Write for a chunk on which holder has a hold. It fails with status.Unavailable if the shard does not
+// answer within defaultRecordTimeout.
 func (s *Store) WriteHeld(
 	ctx context.Context, shardID statemachine.ShardID, data []byte, holder uint64,
 ) (chunkref.Ref, error) {
@@ -62,11 +67,29 @@ func newRecordRequest(ref chunkref.Ref, holder uint64) *chunkref.HoldRequest {
 func (s *Store) writeAfterRecord(
 	ctx context.Context, record *chunkref.HoldRequest, data []byte,
 ) (copyCount int, err error) {
-	_, err = chunkref.CreateHeld.Call(ctx, s.node, record.Held[0].Shard, record)
+	err = s.createRecord(ctx, record, false)
 	if err != nil {
 		return 0, err
 	}
 	return s.replicate(ctx, &storeRequest{Ref: record.Held[0], Data: data})
+}
+
+// createRecord with isUrgent does not wait to share a Raft round, which costs far less than the chunk.
+func (s *Store) createRecord(ctx context.Context, record *chunkref.HoldRequest, isUrgent bool) error {
+	if record.Holder != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, s.recordTimeout)
+		defer cancel()
+	}
+	shardID := record.Held[0].Shard
+	leader, err := s.node.GetLeader(shardID)
+	if err == nil && isUrgent {
+		_, err = leader.CallWithUrgency(ctx, shardID, chunkref.CreateHeld.ID, record, true)
+	}
+	if err != nil || !isUrgent {
+		_, err = chunkref.CreateHeld.Call(ctx, s.node, shardID, record)
+	}
+	return err
 }
 
 // releaseHold gives up the chunk of record. After an error the hold expires.
@@ -115,10 +138,10 @@ func (w *quorumWrite) hasQuorum(placement *membership.Placement, isCounted func(
 
 func (w *quorumWrite) recordResult(result storeResult) {
 	w.sendingCount--
-	switch status.GetCode(result.err) {
-	case status.OK:
+	switch {
+	case result.err == nil:
 		w.states[result.node] = replicaStored
-	case status.NoSpace:
+	case status.Is(result.err, status.NoSpace) && !isReclaiming(result.err):
 		w.states[result.node] = replicaFull
 	default:
 		w.states[result.node] = replicaIdle
@@ -140,6 +163,9 @@ func (s *Store) replicate(ctx context.Context, request *storeRequest) (copyCount
 			} else {
 				copyCount++
 			}
+			if status.Is(result.err, status.NoSpace) {
+				s.recordShortage()
+			}
 			if status.Is(result.err, status.NoSpace) &&
 				!write.hasQuorum(placement, func(state replicaState) bool { return state != replicaFull }) {
 				cancel()
@@ -159,7 +185,7 @@ func (s *Store) replicate(ctx context.Context, request *storeRequest) (copyCount
 
 // sendToReplicas starts a transfer to each replica that neither has the chunk nor is receiving it.
 func (s *Store) sendToReplicas(ctx context.Context, write *quorumWrite, request *storeRequest) *membership.Placement {
-	router := s.node.Router().Bulk()
+	router := s.node.Router().Uploads()
 	placement := &router.Topology().Shards[request.Ref.Shard]
 	for _, node := range placement.ListHolders() {
 		if state := write.states[node]; state == replicaSending || state == replicaStored {

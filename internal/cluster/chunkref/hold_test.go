@@ -67,7 +67,7 @@ func TestRecordOfInterruptedWriteIsNotInUse(t *testing.T) {
 	}
 	_, err := CreateHeld.Call(t.Context(), simulator, testRef.Shard, &request)
 	require.NoError(t, err)
-	require.Equal(t, []Usage{{}}, listUsages())
+	require.Equal(t, []Usage{{HasHolders: true}}, listUsages())
 	applyHolds(t, simulator, request)
-	require.Equal(t, []Usage{{IsHeld: true}}, listUsages())
+	require.Equal(t, []Usage{{IsHeld: true, HasHolders: true}}, listUsages())
 }

@@ -16,6 +16,8 @@ type record struct {
 	// IsWritten is set by the first hold after the creation. A write whose gateway crashed leaves a held record without
 	// it.
 	IsWritten bool
+	// WasReferenced is set by the first reference, from cluster version 5 on.
+	WasReferenced bool
 }
 
 // HoldRequest changes the holds of Holder on chunks of one shard. Holder 0 holds nothing.

@@ -502,8 +502,8 @@ func (z *RetainCounts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, z.Size)
 	o = msgp.AppendInt64(o, z.ReferenceCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
@@ -512,6 +512,7 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.MissedPeriodCount)
 	o = msgp.AppendBool(o, z.IsWritten)
+	o = msgp.AppendBool(o, z.WasReferenced)
 	return
 }
 
@@ -577,6 +578,14 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WasReferenced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasReferenced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -591,7 +600,7 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *record) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint64Size)) + msgp.IntSize + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint64Size)) + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -107,6 +107,8 @@ type Usage struct {
 	ReferenceCount int64
 	// IsHeld is set if the chunk was written, and an open handle may still save it.
 	IsHeld bool
+	// HasHolders includes a write in progress, and holds that have expired.
+	HasHolders, WasReferenced bool
 }
 
 // Scan visits the records whose ids are at least start, in order, until visit returns false.
@@ -114,7 +116,7 @@ func Scan(view *statemachine.View, start ID, visit func(Ref, Usage) bool) {
 	view.Scan(makeRecordKey(start), []byte{tableRecords + 1}, func(key, value []byte) bool {
 		stored := kv.DecodeRecord[record](value)
 		return visit(Ref{view.Shard, ID(key[1:]), stored.Size}, Usage{
-			stored.ReferenceCount, stored.IsWritten && stored.isHeld(),
+			stored.ReferenceCount, stored.IsWritten && stored.isHeld(), len(stored.Holders) > 0, stored.WasReferenced,
 		})
 	})
 }
@@ -125,6 +127,7 @@ func addReferences(txn *statemachine.Txn, id ID, delta int64) {
 	key := makeRecordKey(id)
 	if stored := kv.GetRecord[record](txn, key); stored != nil {
 		stored.ReferenceCount += delta
+		stored.WasReferenced = stored.WasReferenced || txn.ClusterVersion >= 5
 		kv.SetRecord(txn, key, stored)
 	}
 }

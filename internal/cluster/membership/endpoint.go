@@ -44,7 +44,7 @@ func (r *Router) GetConn(ctx context.Context, node NodeID) (*rpc.Conn, error) {
 	if node == r.localID && r.localConn != nil {
 		return r.localConn, nil
 	}
-	recent := &r.recentConns[r.getConnClass()][node%recentConnCount]
+	recent := &r.recentConns[r.connClass][node%recentConnCount]
 	// A node that has left its address does not answer there, and the connection to a removed one is closed.
 	if conn := recent.Load(); conn != nil && conn.Identity().NodeID == node && !conn.IsSuspect() && !conn.IsClosed() {
 		return conn, nil
@@ -62,13 +62,6 @@ func (r *Router) GetConn(ctx context.Context, node NodeID) (*rpc.Conn, error) {
 	}
 	recent.Store(conn)
 	return conn, nil
-}
-
-func (r *Router) getConnClass() int {
-	if r.isBulk {
-		return 1
-	}
-	return 0
 }
 
 // FindConn returns the latest connection to node, which can be closed, or nil. It does not dial.
@@ -135,7 +128,7 @@ func (r *Router) inspectDialError(err error) error {
 }
 
 func (r *Router) getEndpoint(address string) *endpoint {
-	endpoints := &r.endpoints[r.getConnClass()]
+	endpoints := &r.endpoints[r.connClass]
 	found, ok := endpoints.Load(address)
 	if !ok {
 		found, _ = endpoints.LoadOrStore(address, &endpoint{router: r, address: address})

@@ -39,13 +39,13 @@ func (r *Router) CheckLink(ctx context.Context, node NodeID, isForced bool) erro
 	if err != nil {
 		return err
 	}
-	for index, view := range []*Router{{routerState: r.routerState}, r.bulk} {
+	for index := range r.views {
 		needed, wasNeeded := r.endpoints[index].Load(address)
 		if !wasNeeded {
 			continue
 		}
 		if conn := needed.(*endpoint).conn.Load(); isForced || conn == nil || conn.IsClosed() || conn.IsSuspect() {
-			err := CallNodes(ctx, view, []NodeID{node}, linkCheckTimeout, FetchLeaders, &wire.Empty{})[0].Err
+			err := CallNodes(ctx, &r.views[index], []NodeID{node}, linkCheckTimeout, FetchLeaders, &wire.Empty{})[0].Err
 			if err != nil && !status.Is(err, status.Overloaded) {
 				return err
 			}

@@ -31,14 +31,24 @@ var FetchTopology = rpc.NewMethod[TopologyRequest, Topology](50, "cluster.fetch_
 // Router finds nodes and shard leaders, and owns the connections to them. It does nothing while idle.
 type Router struct {
 	*routerState
-	isBulk bool
+	connClass connClass
 }
+
+// connClass selects one of the connections to a node.
+type connClass uint8
+
+const (
+	classSmall connClass = iota
+	classBulk
+	classUpload
+	connClassCount
+)
 
 type routerState struct {
 	seeds       []string
 	credentials *pki.Credentials
 	mux         *rpc.Mux
-	bulk        *Router
+	views       [connClassCount]Router
 	localID     NodeID
 	localConn   *rpc.Conn
 
@@ -50,9 +60,9 @@ type routerState struct {
 
 	topology  atomic.Pointer[Topology]
 	leaders   [MaxShardCount + 1]atomic.Uint64
-	endpoints [2]sync.Map // for small and for bulk calls; address to *endpoint
+	endpoints [connClassCount]sync.Map // address to *endpoint
 	// recentConns spares GetConn its search. It is indexed like endpoints, and then by node id.
-	recentConns   [2][recentConnCount]atomic.Pointer[rpc.Conn]
+	recentConns   [connClassCount][recentConnCount]atomic.Pointer[rpc.Conn]
 	announcements sync.Map // NodeID to announcement
 	isRefreshing  atomic.Bool
 	retryBudgets  [MaxShardCount + 1]atomic.Pointer[retryBudget]
@@ -71,8 +81,10 @@ func NewRouter(addresses []string, credentials *pki.Credentials, mux *rpc.Mux) *
 	state.ctx, state.cancel = context.WithCancel(context.Background())
 	state.removed, state.setRemoved = context.WithCancel(context.Background())
 	state.topology.Store(&Topology{})
-	state.bulk = &Router{state, true}
-	return &Router{state, false}
+	for class := range connClassCount {
+		state.views[class] = Router{state, class}
+	}
+	return &state.views[classSmall]
 }
 
 // SetLocalNode makes calls to id run in this process. It must precede every other use of r.
@@ -84,7 +96,10 @@ func (r *Router) SetLocalNode(id NodeID) {
 func (r *Router) Credentials() *pki.Credentials { return r.credentials }
 
 // Bulk returns a view of r with its own connections, so that large messages do not delay small ones.
-func (r *Router) Bulk() *Router { return r.bulk }
+func (r *Router) Bulk() *Router { return &r.views[classBulk] }
+
+// Uploads is Bulk for large requests, behind which the requests for large responses must not wait.
+func (r *Router) Uploads() *Router { return &r.views[classUpload] }
 
 // Close closes every connection. Later calls fail with status.Unavailable.
 func (r *Router) Close() { r.cancel() }

@@ -10,7 +10,7 @@ import (
 
 // confirmForeignChunks fails with status.DataLoss if save names a collected chunk of another shard
 // than the one that is about to apply it. That shard checks its own chunks, so only a file that has
-// moved costs a call. The deadline of save ends long before the grace period that starts here.
+// moved costs a call. The deadline of save ends before the grace period that starts here.
 func (s *Server) confirmForeignChunks(ctx context.Context, save *protocol.SaveRequest) error {
 	extents := save.Writes
 	if save.BaseSnapshot != nil {

@@ -36,7 +36,11 @@ func (s *Server) awaitAdmission(
 	if cost == 0 {
 		return nil
 	}
-	return s.Gate.AwaitAbortableTurn(ctx, termEnd, class, conn.Identity().Name, cost)
+	flowName := conn.Identity().Name
+	if method == mountrpc.WriteChunk.ID { // The other calls of the host must not wait behind its uploads.
+		flowName += "/uploads"
+	}
+	return s.Gate.AwaitAbortableTurn(ctx, termEnd, class, flowName, cost)
 }
 
 // admitAtLeader returns the term that serves c once the Gate has admitted request. A call for a shard that this node

@@ -27,6 +27,8 @@ const (
 	// These calls have small requests and large responses; see journal/decisions/host-fairness.md.
 	maxListingsPerHost = 16
 	maxReadsPerHost    = 64
+	// maxUploadBytes bounds the chunks that all hosts together have in a gateway's memory.
+	maxUploadBytes = 128 << 20
 )
 
 // ChunkStore stores the bytes of large saves.
@@ -35,6 +37,8 @@ type ChunkStore interface {
 	ChangeHolds(ctx context.Context, holder uint64, held, released []chunkref.Ref) error
 	// Confirm pins refs, and fails with status.DataLoss unless every chunk exists.
 	Confirm(ctx context.Context, refs []chunkref.Ref) error
+	// EnableEarlyCollection promises that a save applies within maxCommandDelay of its Confirm.
+	EnableEarlyCollection(maxCommandDelay time.Duration)
 }
 
 // ContentReader returns the bytes of an extent, or fails with status.DataLoss or status.Archived.
@@ -91,6 +95,9 @@ type call struct {
 // Register makes config.Node serve mounts once it runs.
 func Register(config Config) {
 	s := &Server{Config: config, throttle: load.NewThrottle(config.Load, config.HasLateExports)}
+	if s.Chunks != nil {
+		s.Chunks.EnableEarlyCollection(s.LeaseDuration) // The deadline of a save is less than a lease away.
+	}
 	s.Node.OnLeader(s.runTerm)
 	s.Node.OnLeader(advanceRounds)
 
@@ -141,6 +148,7 @@ func Register(config Config) {
 		mountrpc.PinChunks.ID)
 	s.Node.Mux().ServeInline(mountrpc.Lookup.ID, mountrpc.LookupFile.ID, mountrpc.GetFile.ID)
 	s.Node.Mux().ServeInline(mountrpc.RenewDirectories.ID)
+	s.Node.Mux().LimitUploadBytes(mountrpc.WriteChunk.ID, maxUploadBytes)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadDirectory.ID, maxListingsPerHost)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.LeasePage.ID, maxReadsPerHost)
 	s.Node.Mux().LimitHostConcurrency(mountrpc.ReadExtent.ID, maxReadsPerHost)

@@ -53,6 +53,9 @@ type Conn struct {
 	droppedBy atomic.Pointer[Partition]
 	// lastClockTime is the reading in a clock frame that has been queued.
 	lastClockTime atomic.Int64
+	receivedBytes atomic.Int64
+	// arrivingUpload has the bytes of an upload whose payload is incomplete. Whoever removes it owns it.
+	arrivingUpload atomic.Pointer[byteGrant]
 
 	mutex      sync.Mutex
 	closeError error
@@ -65,6 +68,8 @@ type Conn struct {
 	probeStartTime time.Duration
 	isBusy         bool
 	served         callTable[servedRequest]
+	// reservations has the bytes of the peer's next uploads, oldest first.
+	reservations []*byteGrant
 }
 
 type callResult struct {

@@ -1,7 +1,7 @@
 package rpc
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple errorMessage
+//msgp:vartuple errorMessage reservationRequest
 
 // errorMessage is a status.Error on the wire.
 type errorMessage struct {
@@ -9,3 +9,5 @@ type errorMessage struct {
 	Message string
 	Detail  uint64
 }
+
+type reservationRequest struct{ ByteCount int }

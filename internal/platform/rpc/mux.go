@@ -36,6 +36,7 @@ type handler struct {
 	ignoresRefusal  atomic.Bool
 	hasReserve      atomic.Bool
 	isInline        atomic.Bool
+	budget          atomic.Pointer[byteBudget] // nil without LimitUploadBytes
 	requestCount    prometheus.Counter
 	newRequest      func() wire.Message
 	serve           func(context.Context, *Conn, wire.Message) (wire.Message, error)

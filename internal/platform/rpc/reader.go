@@ -13,12 +13,20 @@ import (
 type frameReader struct {
 	source   io.Reader
 	maxBytes int
+	// dispatch gets a nil payload for a frame that accept, which may be nil, has refused.
 	dispatch func(frameHeader, []byte) error
+	accept   func(frameHeader) bool
 
 	header  [headerBytes]byte
 	payload []byte // nil while the header is incomplete
 	filled  int
+	// isDiscarding means that payload takes the parts of a refused frame in turn. discardedBytes precede it.
+	isDiscarding   bool
+	discardedBytes int
 }
+
+// discardBlockBytes is the plaintext of one TLS record.
+const discardBlockBytes = 16 << 10
 
 // readAvailable dispatches every frame that has arrived completely.
 func (r *frameReader) readAvailable() error {
@@ -45,8 +53,21 @@ func (r *frameReader) readAvailable() error {
 			if header.length > r.maxBytes {
 				return fmt.Errorf("a frame of %d bytes exceeds the limit of %d bytes", header.length, r.maxBytes)
 			}
-			r.payload = sparePayloads.takePayload(header.length)
+			r.isDiscarding, r.discardedBytes = r.accept != nil && !r.accept(header), 0
+			if r.isDiscarding {
+				r.payload = make([]byte, min(header.length, discardBlockBytes))
+			} else {
+				r.payload = sparePayloads.takePayload(header.length)
+			}
 			continue
+		}
+		if r.isDiscarding {
+			r.discardedBytes += len(destination)
+			if remainingBytes := header.length - r.discardedBytes; remainingBytes > 0 {
+				r.payload = destination[:min(remainingBytes, len(destination))]
+				continue
+			}
+			destination = nil
 		}
 		r.payload = nil
 		if err := r.dispatch(header, destination); err != nil {
@@ -69,7 +90,9 @@ type connReader struct {
 
 func newConnReader(conn *Conn) *connReader {
 	r := &connReader{conn: conn}
-	r.frames = frameReader{source: conn.tls, maxBytes: conn.limits.messageBytes, dispatch: r.dispatchFrame}
+	r.frames = frameReader{
+		source: conn.tls, maxBytes: conn.limits.messageBytes, dispatch: r.dispatchFrame, accept: r.acceptPayload,
+	}
 	return r
 }
 
@@ -123,6 +146,7 @@ func (r *connReader) consumeInput(input []byte) error {
 	}
 	// On a slow link the peer's pings queue behind its bulk data, so progress is reported unasked.
 	r.unreportedBytes += len(input)
+	c.receivedBytes.Add(int64(len(input)))
 	if r.unreportedBytes > 32<<10 && time.Since(r.lastPong) > probeInterval {
 		r.unreportedBytes, r.lastPong = 0, time.Now()
 		c.sendControl(kindPong, 0)
@@ -147,10 +171,11 @@ func (r *connReader) takeInlineRequests(requests []*servedRequest) []*servedRequ
 	return requests
 }
 
-func (r *connReader) startRequest(header frameHeader, payload []byte) error {
-	request, err := r.conn.admitRequest(header, payload)
+func (r *connReader) startRequest(header frameHeader, payload []byte, grant *byteGrant) error {
+	request, err := r.conn.admitRequest(header, payload, grant)
 	switch {
 	case request == nil:
+		grant.release()
 	case r.task.isRunning() && r.conn.mux.isInline(header.method) && len(r.inlineRequests) < maxInlineCountPerRead:
 		r.inlineRequests = append(r.inlineRequests, request)
 	default:
@@ -161,12 +186,14 @@ func (r *connReader) startRequest(header frameHeader, payload []byte) error {
 
 func (r *connReader) dispatchFrame(header frameHeader, payload []byte) error {
 	c := r.conn
+	grant := c.arrivingUpload.Swap(nil)
 	if c.dropsFrame(false) {
+		grant.release()
 		return nil
 	}
 	switch header.kind {
 	case kindRequest:
-		return r.startRequest(header, payload)
+		return r.startRequest(header, payload, grant)
 	case kindResponse:
 		c.completeCall(header.callID, callResult{payload: payload})
 	case kindError:

@@ -3,6 +3,8 @@ package rpc
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"runtime/debug"
 
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -15,10 +17,12 @@ const maxIdleWorkers = 256
 // servedRequest is also the context of its handler.
 type servedRequest struct {
 	context.Context
-	cancel  context.CancelFunc
-	conn    *Conn
-	header  frameHeader
+	cancel context.CancelFunc
+	conn   *Conn
+	header frameHeader
+	// payload is nil if it was discarded. Otherwise an upload has a grant.
 	payload []byte
+	grant   *byteGrant
 	// task is set before the handler starts.
 	task pollerTask
 }
@@ -48,7 +52,7 @@ var handlers = workqueue.NewPool(workqueue.Unlimited, maxIdleWorkers, func(reque
 })
 
 // admitRequest returns the request to serve, or nil after refusing the call of a peer that is over its limits.
-func (c *Conn) admitRequest(header frameHeader, payload []byte) (*servedRequest, error) {
+func (c *Conn) admitRequest(header frameHeader, payload []byte, grant *byteGrant) (*servedRequest, error) {
 	c.mutex.Lock()
 	if c.closeError != nil || c.served.findCall(header.callID) != nil {
 		c.mutex.Unlock()
@@ -63,7 +67,7 @@ func (c *Conn) admitRequest(header frameHeader, payload []byte) (*servedRequest,
 			c.identity.Name, c.limits.callCount, c.limits.callBytes)
 		return nil, c.sendFrame(frameHeader{kind: kindError, callID: header.callID}, encodeError(refusal))
 	}
-	request := &servedRequest{conn: c, header: header, payload: payload}
+	request := &servedRequest{conn: c, header: header, payload: payload, grant: grant}
 	request.Context, request.cancel = context.WithCancel(context.Background())
 	c.served.addCall(header.callID, request)
 	c.mutex.Unlock()
@@ -87,9 +91,14 @@ func (c *Conn) serveRequest(request *servedRequest) {
 		// A peer that reads no responses must not make handlers produce more of them.
 		err = c.writer.waitForSpace(request, nil)
 	}
+	if err == nil && request.payload == nil {
+		err = c.refuseUpload(request)
+	}
 	if err == nil {
 		response, err = c.runHandler(request, handler, request.payload)
 	}
+	request.payload = nil // A peer that reads no responses must not hold the budget.
+	request.grant.release()
 	isAwaited := c.writer.waitForSpace(request, nil) == nil && request.Err() == nil
 
 	c.mutex.Lock()
@@ -106,7 +115,15 @@ func (c *Conn) serveRequest(request *servedRequest) {
 	}
 }
 
-func (c *Conn) runHandler(ctx context.Context, handler *handler, payload []byte) (wire.Message, error) {
+// runHandler confines a panic to its call. The caller would otherwise repeat the request until no node is left.
+func (c *Conn) runHandler(ctx context.Context, handler *handler, payload []byte) (_ wire.Message, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("the handler of a call panicked", "method", handler.name, "peer", c.identity.Name, "cause", cause,
+				"stack", string(debug.Stack()))
+			err = status.Errorf(status.Internal, "the handler of %s panicked: %v", handler.name, cause)
+		}
+	}()
 	handler.requestCount.Inc()
 	request := handler.newRequest()
 	if err := c.decodePayload(payload, request); err != nil {
