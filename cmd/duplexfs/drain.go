@@ -16,7 +16,8 @@ func init() {
 		Use:   "drain",
 		Short: "Wait until the bucket has every saved change, before a planned shutdown",
 		Long: "Wait until the bucket has every saved change. Stop the writers first: their new saves delay it.\n" +
-			"It fails if a key cannot be exported. To empty one gateway, use duplexfs node drain.",
+			"It fails if a key cannot be exported, or if a file has durable writes that its host does not publish.\n" +
+			"To empty one gateway, use duplexfs node drain.",
 		Example: "  duplexfs drain --timeout 30m",
 	})
 }

@@ -20,7 +20,7 @@ func init() {
 		Use:   "fsck [PREFIX]",
 		Short: "Compare the file side with the bucket on a live cluster",
 		Long: "Compare the file side with the bucket on a live cluster, and exit with status 1 if they differ.\n" +
-			"A disagreement that ends or changes within --settle is a change in flight, not a difference. Nothing is repaired.",
+			"If the side that is behind advances within --settle, that is a change in flight. Nothing is repaired.",
 		Example: "  duplexfs fsck claims/2027 --content",
 		Args:    cobra.MaximumNArgs(1),
 	}).Flags()

@@ -17,7 +17,8 @@ func init() {
 		Use:   "sync PATH",
 		Short: "Wait until the mounts and the bucket agree on a file or a directory tree",
 		Long: "Return once both sides have every change at or below PATH that was saved before the command began.\n" +
-			"PATH need not exist. The command does not depend on the change feed, and fails if a key cannot be exported.",
+			"PATH need not exist. The command does not depend on the change feed. It fails if a key cannot be exported,\n" +
+			"or if a file has durable writes that its host does not publish within 10 s.",
 		Example: "  duplexfs sync claims/2027/scan.pdf --cluster /tmp/dev/cluster.json\n  duplexfs sync / --timeout 10m",
 		Args:    cobra.ExactArgs(1),
 	})
@@ -26,7 +27,7 @@ func init() {
 func syncPath(ctx context.Context, call systemCall) error {
 	path := call.arguments[0]
 	bar, start := progress.NewBar("synchronizing", 0), time.Now()
-	err := admin.NewClient(call.client.Router).AwaitAgreement(ctx, path)
+	isAbsent, err := admin.NewClient(call.client.Router).AwaitSavedData(ctx, path)
 	bar.Finish()
 	if err != nil {
 		return err
@@ -34,8 +35,13 @@ func syncPath(ctx context.Context, call systemCall) error {
 	report := struct {
 		Path    string  `json:"path"`
 		Seconds float64 `json:"seconds"`
-	}{path, time.Since(start).Seconds()}
+		Exists  bool    `json:"exists"`
+	}{path, time.Since(start).Seconds(), !isAbsent}
 	return call.printReport(report, func(output io.Writer) {
-		fmt.Fprintf(output, "Both sides agree on %q.\n", report.Path)
+		if isAbsent {
+			fmt.Fprintf(output, "%q exists on neither side.\n", report.Path)
+		} else {
+			fmt.Fprintf(output, "Both sides agree on %q.\n", report.Path)
+		}
 	})
 }

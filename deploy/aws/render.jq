@@ -3,6 +3,8 @@
 (env.PREFIX // "" | if . == "" or endswith("/") then . else . + "/" end) as $prefix
 | (env + {
     PREFIX: $prefix,
+    # Only a bucket that is replicated has such a role.
+    REPLICATION_ROLE: (env.REPLICATION_ROLE // env.OPERATOR_ROLE),
     # A policy reads these three characters as wildcards or variables.
     ARN_PREFIX: ($prefix | gsub("(?<character>[*?$])"; "${\(.character)}")),
     # The filter of a notification is URL-encoded, with + for a space.

@@ -112,7 +112,8 @@ func runServices(
 	recoveryServer := &recovery.Server{Server: adminServer}
 	adminServer.Ownership = ownership.NewWatcher(ownership.Config{
 		Bucket: client, AwaitClusterID: node.AwaitClusterID, CheckRemoval: recoveryServer.CheckRemoval,
-		Address: node.Address(), LeaseDuration: config.LeaseDuration,
+		Address: node.Address(), LeaseDuration: config.LeaseDuration, KeepDrafts: adminServer.KeepDrafts,
+		HasGrown: func() bool { return len(node.Router().Topology().Members) > 1 },
 	})
 	adminServer.Register()
 	recoveryServer.Register()

@@ -4,11 +4,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/gateway/ownership"
+	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
 // aloneTimeout is far longer than a gateway that believes itself alone needs to serve.
@@ -80,4 +84,34 @@ func TestEmptyDiskRejoinsAfterTheFirstGatewayWasReplaced(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(second.directory, "data")))
 	second.startDaemon("gateway")
 	s.operator.mustRun("", "node", "wait", "--timeout", (2 * time.Minute).String())
+}
+
+func TestSnapshotOfASoleGatewayDoesNotServeBesideItsGrownCluster(t *testing.T) {
+	s, gateway := newSite(t)
+	first := s.operator
+	s.waitUntilHealthy()
+	gateway.terminate(syscall.SIGTERM)
+	first.copyDirectory("data", "data-backup")
+	first.copyDirectory("tls", "tls-backup")
+	gateway = first.startDaemon("gateway")
+	s.waitUntilHealthy()
+	_, secondGateway := s.addGateway()
+	s.waitUntilHealthy()
+	s.waitUntil(func() bool { return strings.Contains(s.readOwnershipRecord(), "has_grown") })
+	secondGateway.terminate(syscall.SIGKILL)
+	gateway.terminate(syscall.SIGKILL)
+
+	first.copyDirectory("data-backup", "data")
+	first.copyDirectory("tls-backup", "tls")
+	first.startDaemon("gateway")
+	s.waitUntil(func() bool {
+		output, _ := first.runCommand("", "status")
+		return strings.Contains(output, "outage") && strings.Contains(output, "from before other gateways joined")
+	})
+}
+
+// readOwnershipRecord returns "" if it cannot be read.
+func (s *site) readOwnershipRecord() string {
+	body, _ := s3client.New(&s.store.Info, "").GetObject(s.t.Context(), ownership.RecordKey, "")
+	return string(body)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/gateway/ownership"
+	"duplexfs.dev/duplexfs/internal/testing/admintest"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
@@ -90,6 +91,50 @@ func TestDeletedOrOverwrittenOwnershipRecordFreesNoPrefix(t *testing.T) {
 	})
 	f.Hosts[0].MustWriteFile("report", "saved")
 	f.WaitForObject("report", "saved")
+}
+
+func TestOlderOwnershipRecordUndoesNoTransfer(t *testing.T) {
+	e2e.SkipOnExternalStore(t) // Other tests use the record of that bucket.
+	store := e2e.UseUnownedPrefix(t)
+	config := e2e.MakeClusterConfig(store, "")
+	config.NFSExport = devcluster.LoopbackExport
+	former := e2e.NewFixture(t, devclustertest.Start(t, config))
+	former.Hosts[0].MustWriteFile("ledger", "saved")
+	former.WaitForObject("ledger", "saved")
+	admintest.StageDraft(t, former.Cluster.Info.NFSAddresses[0], former.Directory+"/ledger", "draft")
+	rootInfo := former.Cluster.Info
+	rootInfo.Prefix = ""
+	root := s3client.New(&rootInfo, "")
+	backup, err := root.GetObject(t.Context(), ownership.RecordKey, "")
+	require.NoError(t, err)
+
+	config = e2e.MakeClusterConfig(store, "")
+	config.Transfer = devcluster.TransferAtOnce
+	successor := &e2e.Fixture{
+		T: t, Cluster: devclustertest.Start(t, config), Directory: former.Directory, Bucket: former.Bucket,
+	}
+	successor.Hosts = []*e2e.Process{successor.StartProcess(0)}
+	// The NFS host of the former owner is alive, so only the loss of the prefix ends its draft.
+	successor.WaitForTree(e2e.Tree{"ledger": "saved", "ledger.conflict": "draft"})
+
+	successor.Cluster.Gateways[0].Kill()
+	_, err = root.PutObject(t.Context(), ownership.RecordKey, backup)
+	require.NoError(t, err)
+	former.RestartFirstGateway()
+	former.WaitUntil(func() error {
+		if report := former.RunTool("status"); !strings.Contains(report, "transferred to another cluster") {
+			return fmt.Errorf("the former owner has not found the transfer: %s", report)
+		}
+		return nil
+	})
+	require.NoError(t, successor.Cluster.Gateways[0].Restart(t.Context()))
+	successor.WaitUntil(func() error {
+		record, err := root.GetObject(t.Context(), ownership.RecordKey, "")
+		if err == nil && !strings.Contains(string(record), "former_owners") {
+			return fmt.Errorf("the owner has not repaired the record: %s", record)
+		}
+		return err
+	})
 }
 
 func TestOwnerGrantsNothingWhileItCannotReadTheRecord(t *testing.T) {

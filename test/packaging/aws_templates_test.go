@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 )
 
 const templateDirectory = "../../deploy/aws"
@@ -43,4 +44,15 @@ func TestAWSTemplatesEncodeThePrefixForEachUse(t *testing.T) {
 	output, err = renderTemplate("gateway-policy.json")
 	require.Error(t, err)
 	require.Contains(t, output, "BUCKET is not set")
+}
+
+func TestBucketPolicyProtectsTheStateAndPermitsReplication(t *testing.T) {
+	output, err := renderTemplate("bucket-policy.json", "BUCKET=b", "GATEWAY_ROLE=g", "OPERATOR_ROLE=o",
+		"REPLICATION_ROLE=r")
+	require.NoError(t, err, output)
+	for _, resource := range []string{".duplexfs/*", ".duplexfs/retained/*"} {
+		statement := gjson.Get(output, `Statement.#(Resource=="arn:aws:s3:::b/`+resource+`")`)
+		require.Equal(t, "Deny", statement.Get("Effect").String(), resource)
+		require.JSONEq(t, `["g", "o", "r"]`, statement.Get("Condition.ArnNotEquals.aws:PrincipalArn").Raw)
+	}
 }

@@ -72,6 +72,7 @@ func (n *Node) runEviction(ctx context.Context, leader *Leader) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { leader.deleteUnreferencedPages(ctx) })
+	group.Go(func() { leader.repairPagesInTurn(ctx) })
 
 	s := &sweeper{Leader: leader, limit: n.getShardLimit()}
 	ticker := time.NewTicker(evictionInterval)

@@ -44,6 +44,9 @@ type PageStore interface {
 	PutPage(ctx context.Context, name string, body []byte) (version string, err error)
 	// GetPage fails with status.DataLoss if the version no longer exists.
 	GetPage(ctx context.Context, name, version string) ([]byte, error)
+	// RepairPage makes version current again if another program has deleted or overwritten it. change describes that, or
+	// is empty. It fails with status.DataLoss if the object no longer has that version.
+	RepairPage(ctx context.Context, name, version string) (change string, err error)
 	// DeletePage returns nil once no further attempt can delete the object. version is empty if it is unknown.
 	DeletePage(ctx context.Context, name, version string) error
 }

@@ -49,6 +49,8 @@ type StateStatus struct {
 	Failure string
 	// LostPage describes a page that an operation of this term has found missing or corrupt.
 	LostPage string
+	// PageChange describes a page that the last check found deleted, overwritten or archived.
+	PageChange string
 }
 
 // evictionState is what a leader's goroutines share about the size of its shard.
@@ -64,6 +66,7 @@ type evictionState struct {
 	measured          *statemachine.StateSize
 	failure, lostPage string
 	lostObjectID      uint64
+	pageChange        string
 }
 
 func (e *evictionState) initialize() {
@@ -178,7 +181,7 @@ func (l *Leader) GetStateStatus() StateStatus {
 	_ = l.ReadLocal(func(view *statemachine.View) { report.Evicted = statemachine.GetPageTotals(view) })
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	report.Failure, report.LostPage = e.failure, e.lostPage
+	report.Failure, report.LostPage, report.PageChange = e.failure, e.lostPage, e.pageChange
 	if e.measured != nil {
 		report.IsMeasured, report.PinnedBytes = true, maps.Clone(e.measured.PinnedBytes)
 	}

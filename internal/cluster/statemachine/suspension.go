@@ -28,6 +28,8 @@ type Suspension struct {
 	LastCommandTime int64
 	// IsClearing means that ClearShard has begun.
 	IsClearing bool
+	// StartTime is that of the first Suspend, in Unix nanoseconds. It is 0 in cluster version 4.
+	StartTime int64
 }
 
 // SuspensionChanged is the event emitted when a suspension begins or ends.
@@ -46,6 +48,9 @@ func RegisterSuspension(registry *Registry) {
 		if stored == nil {
 			stored = &Suspension{}
 			txn.Emit(SuspensionChanged{})
+		}
+		if stored.StartTime == 0 && txn.ClusterVersion >= 5 {
+			stored.StartTime = txn.Time
 		}
 		if !stored.IsBehind {
 			stored.IsBehind, stored.LastCommandTime = request.IsBehind, request.LastCommandTime

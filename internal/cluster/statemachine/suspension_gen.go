@@ -7,13 +7,14 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Suspension) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Suspension) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.IsBehind)
 	o = msgp.AppendInt64(o, z.LastCommandTime)
 	o = msgp.AppendBool(o, z.IsClearing)
+	o = msgp.AppendInt64(o, z.StartTime)
 	return
 }
 
@@ -50,6 +51,14 @@ func (z *Suspension) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StartTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -63,7 +72,7 @@ func (z *Suspension) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Suspension) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+func (z *Suspension) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }

@@ -107,6 +107,13 @@ func (s *Status) assessSynchronization(replies []membership.Reply[nodeStatus]) A
 		return Answer{"unknown", "The lag of the change feed cannot be measured."}
 	case s.hasUnmeasuredFeed:
 		return Answer{"unknown", "The lag of the change feed has not been measured yet."}
+	case s.State.LostPage != "":
+		return Answer{"unknown", "Part of the evicted state is lost."}
+	case s.hasSkippedMessages:
+		return Answer{"unknown", "A message between shards has failed."}
+	case len(s.drafts) > 0 && s.drafts[0].Seconds > maxHealthyLag.Seconds():
+		return Answer{"partly", fmt.Sprintf("The bucket lacks durable writes that are not published, such as those to %q.",
+			s.drafts[0].Path)}
 	case s.MoveBacklog > 0 || len(s.Moves) > 0:
 		return Answer{"partly", "The bucket is still following a directory rename."}
 	}
@@ -172,20 +179,35 @@ func (s *Status) addAdvice(replies []membership.Reply[nodeStatus]) {
 	}
 }
 
+// isToleranceDrained reports whether the shards would survive the loss of a gateway, but for the drained ones.
+func isToleranceDrained(topology *membership.Topology) bool {
+	const minTolerantCount = 3
+	drainedCount := 0
+	for _, member := range topology.Members {
+		if member.IsDrained && member.State != membership.StateRemoved {
+			drainedCount++
+		}
+	}
+	activeCount := topology.CountActiveNodes()
+	return activeCount < minTolerantCount && min(activeCount+drainedCount, topology.ReplicaCount) >= minTolerantCount
+}
+
 // assessCluster sets s.Assessment from the other fields and the replies of the gateways that answered.
 func (s *Status) assessCluster(topology *membership.Topology, replies []membership.Reply[nodeStatus]) {
 	s.addTransferProblems(replies)
 	isOverloaded := s.addOverloadProblems(replies)
-	hasSkippedMessages := slices.ContainsFunc(replies, func(reply membership.Reply[nodeStatus]) bool {
-		return reply.Response.HasSkippedMessages
-	})
-	s.AddProblem(hasSkippedMessages, "a message between shards has failed, and is stored until its bug is fixed")
+	s.AddProblem(s.hasSkippedMessages, "a message between shards has failed, and is stored until its bug is fixed")
+	lacksTolerance := isToleranceDrained(topology)
+	s.AddProblem(lacksTolerance, "a gateway is drained, so no other may fail")
 	isExplained := !s.IsHealthy
 	for _, node := range s.Nodes {
 		s.AddProblem(!isExplained &&
 			node.Health == "impaired", "gateway %d is impaired: it is stopping, or has just recovered from a fault", node.ID)
 	}
 	serving, unavailableCount := assessService(topology, replies)
+	if serving.Value == "yes" && s.State.LostPage != "" {
+		serving = Answer{"partly", "File operations fail where they need the evicted state that is lost."}
+	}
 	s.Assessment = Assessment{Serving: serving, InSync: s.assessSynchronization(replies), Actions: []string{}}
 	refusal, action := assessOwnership(replies)
 	if action != "" {
@@ -201,8 +223,10 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 		return
 	}
 	s.Condition = map[string]string{"yes": "degraded", "partly": "partial outage", "no": "outage"}[serving.Value]
+	s.addAction(s.State.LostPage != "", "Operations on some files fail. Put that object back below .duplexfs/evicted/, "+
+		"or run duplexfs recover.")
 	s.addAction(s.UnrecoveredCount > 0, "Unless duplexfs recover is running, run it again.")
-	s.addAction(hasSkippedMessages, "Report the stack in the gateway's log. Its fix will apply the message.")
+	s.addAction(s.hasSkippedMessages, "Report the stack in the gateway's log. Its fix will apply the message.")
 	hasAbsentNode := false
 	for _, node := range s.Nodes {
 		s.addAction(node.Health == "incompatible", "Install the same release on gateway %d as on the others.", node.ID)
@@ -225,6 +249,7 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 		s.addAction(hasAbsentNode,
 			"Until then, restart no other gateway. Use duplexfs node remove for one that is gone for good.")
 	}
+	s.addAction(lacksTolerance, "Run duplexfs node undrain, or add a gateway.")
 	s.addAction(isOverloaded, "Add gateways or cores, or lower the load. duplexfs top names the busiest hosts.")
 	s.addAction(s.HasCutLink, "Restore the network between the gateways that cannot connect.")
 	for _, reply := range replies {

@@ -55,7 +55,7 @@ type ConflictDetails struct {
 	Current     *PathStatus `json:"current"`
 }
 
-// ListConflicts returns the conflict copies at or below root, newest first.
+// ListConflicts returns the conflict copies at or below root, and those of the file at root, newest first.
 func (c *Client) ListConflicts(ctx context.Context, root string) ([]Conflict, error) {
 	names, err := parsePath(root)
 	if err != nil {
@@ -75,7 +75,9 @@ func (c *Client) ListConflicts(ctx context.Context, root string) ([]Conflict, er
 					if err := paths.updatePath(ctx, info.File.Location.Directory, &info.Path); err != nil {
 						return nil, err
 					}
-					if conflict := describeConflict(info); strings.HasPrefix(conflict.Path+"/", pathPrefix) {
+					conflict := describeConflict(info)
+					isCopyOfRoot := conflict.OriginalPath+"/" == pathPrefix && conflict.Cause != namespace.CauseLostDirectory
+					if isCopyOfRoot || strings.HasPrefix(conflict.Path+"/", pathPrefix) {
 						conflicts = append(conflicts, conflict)
 					}
 					after = info.File.Location
@@ -106,7 +108,9 @@ func (c *Client) findConflict(ctx context.Context, copyPath string) (*Conflict, 
 	if err != nil && !status.Is(err, status.NotFound) {
 		return nil, err
 	}
-	if len(conflicts) != 1 || "/"+conflicts[0].Path != path.Clean("/"+copyPath) {
+	expectedPath := path.Clean("/" + copyPath)
+	conflicts = slices.DeleteFunc(conflicts, func(other Conflict) bool { return "/"+other.Path != expectedPath })
+	if len(conflicts) != 1 {
 		return nil, status.Errorf(status.NotFound, "%q is not a conflict copy; see duplexfs conflicts list", copyPath)
 	}
 	return &conflicts[0], nil

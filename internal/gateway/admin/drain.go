@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,16 +26,33 @@ var (
 )
 
 // Drain returns once the bucket has every saved change and the copy of every race with one, and
-// reports the number of remaining keys meanwhile. It fails if only stuck keys remain. Hosts that keep writing delay it.
+// reports the number of remaining keys meanwhile. It fails if only stuck keys or drafts remain. Hosts that keep
+// writing delay it.
 func (c *Client) Drain(ctx context.Context, reportRemaining func(keyCount uint64)) (*Status, error) {
-	if _, err := c.awaitExports(ctx, reportRemaining); err != nil {
+	current, err := c.awaitExports(ctx, reportRemaining)
+	if err != nil {
 		return nil, err
 	}
-	_, err := CallGateway(ctx, c, "", storePermissionsMethod, &wire.Empty{})
+	deadline := clock.Now() + publicationTimeout
+	for len(current.drafts) > 0 && clock.Now() < deadline && clock.Sleep(ctx, drainPollInterval) == nil {
+		current = c.GetStatus(ctx)
+	}
+	_, err = CallGateway(ctx, c, "", storePermissionsMethod, &wire.Empty{})
 	if err != nil {
 		return nil, fmt.Errorf("store the permissions that objects lack: %w", err)
 	}
-	return c.awaitExports(ctx, reportRemaining)
+	final, err := c.awaitExports(ctx, reportRemaining)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(final.drafts) > 0:
+		return nil, newUnpublishedError(final.drafts)
+	case final.hasSkippedMessages:
+		return nil, errors.New("a message between shards has failed, so the bucket can lack its change; see duplexfs status")
+	case final.NeedsRecovery():
+		return nil, errors.New("evicted state is lost, or a recovery has not finished; see duplexfs status")
+	}
+	return final, nil
 }
 
 func (c *Client) awaitExports(ctx context.Context, reportRemaining func(keyCount uint64)) (*Status, error) {

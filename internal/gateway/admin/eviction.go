@@ -33,7 +33,7 @@ func describeState(leader *shard.Leader) *StateStatus {
 	described := &StateStatus{
 		ResidentBytes: state.ResidentBytes, LimitBytes: state.LimitBytes, EvictedBytes: state.Evicted.ByteCount,
 		PageCount: state.Evicted.PageCount, PinnedBytes: map[string]int64{},
-		Failure: state.Failure, LostPage: state.LostPage,
+		Failure: state.Failure, LostPage: state.LostPage, PageChange: state.PageChange,
 	}
 	if state.IsMeasured {
 		described.MeasuredShardCount = 1
@@ -51,6 +51,7 @@ func (s *StateStatus) addShards(other *StateStatus) {
 	s.EvictedBytes += other.EvictedBytes
 	s.PageCount += other.PageCount
 	s.Failure, s.LostPage = cmp.Or(s.Failure, other.Failure), cmp.Or(s.LostPage, other.LostPage)
+	s.PageChange = cmp.Or(s.PageChange, other.PageChange)
 	if s.PinnedBytes == nil {
 		s.PinnedBytes = map[string]int64{}
 	}
@@ -87,8 +88,8 @@ func (s *StateStatus) formatPinned() string {
 
 func (s *Status) addEvictionAdvice() {
 	state := &s.State
-	s.addAction(state.LostPage != "", "Operations on some files fail. Put that object back below .duplexfs/evicted/, "+
-		"or run duplexfs recover.")
+	s.addAction(state.PageChange != "", "Exclude .duplexfs/ from mirrors and lifecycle rules: %s",
+		QuoteText(state.PageChange))
 	s.addAction(state.Failure != "", "The state cannot be evicted, so it can outgrow --state-limit: %s",
 		QuoteText(state.Failure))
 	var pinnedBytes int64

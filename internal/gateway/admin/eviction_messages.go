@@ -14,9 +14,10 @@ type StateStatus struct {
 	PageCount    int64 `json:"evicted_pages"`
 	// PinnedBytes has the part of ResidentBytes that cannot be evicted, by reason.
 	PinnedBytes map[string]int64 `json:"unevictable_bytes"`
-	// Failure and LostPage are those of shard.StateStatus, for any shard.
-	Failure  string `json:"eviction_failure,omitempty"`
-	LostPage string `json:"lost_page,omitempty"`
+	// Failure, LostPage and PageChange are those of shard.StateStatus, for any shard.
+	Failure    string `json:"eviction_failure,omitempty"`
+	LostPage   string `json:"lost_page,omitempty"`
+	PageChange string `json:"changed_page,omitempty"`
 }
 
 type pageCheckRequest struct {

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *StateStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendInt(o, z.MeasuredShardCount)
 	o = msgp.AppendInt64(o, z.ResidentBytes)
 	o = msgp.AppendInt64(o, z.LimitBytes)
@@ -23,6 +23,7 @@ func (z *StateStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Failure)
 	o = msgp.AppendString(o, z.LostPage)
+	o = msgp.AppendString(o, z.PageChange)
 	return
 }
 
@@ -123,6 +124,14 @@ func (z *StateStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PageChange, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PageChange")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -144,7 +153,7 @@ func (z *StateStatus) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
 		}
 	}
-	s += msgp.StringPrefixSize + len(z.Failure) + msgp.StringPrefixSize + len(z.LostPage)
+	s += msgp.StringPrefixSize + len(z.Failure) + msgp.StringPrefixSize + len(z.LostPage) + msgp.StringPrefixSize + len(z.PageChange)
 	return
 }
 

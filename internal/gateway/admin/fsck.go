@@ -31,7 +31,7 @@ type CheckOptions struct {
 	Path string
 	// CompareContent compares every byte, instead of ETags and sizes.
 	CompareContent bool
-	// SettleTime is how long a disagreement must last, with neither side changing, to be a difference.
+	// SettleTime is how long a disagreement must last, with no progress of the side that is behind, to be a difference.
 	SettleTime time.Duration
 	// ReportProgress, if set, receives the number of files compared so far.
 	ReportProgress func(fileCount int)
@@ -44,7 +44,7 @@ type CheckReport struct {
 	// UnlistedCount counts the directories that are not fully imported. Mounts ask the bucket for
 	// their other names, so only their imported entries are compared.
 	UnlistedCount int `json:"unlisted_directories"`
-	// InFlightCount counts the disagreements that ended, or whose paths changed, during the check.
+	// InFlightCount counts the disagreements that ended, or made progress, during the check.
 	InFlightCount   int          `json:"in_flight"`
 	DifferenceCount int          `json:"difference_count"`
 	Differences     []PathStatus `json:"differences"`
@@ -86,6 +86,14 @@ func (c *Client) Check(ctx context.Context, options CheckOptions) (*CheckReport,
 	if err != nil || len(run.report.PageProblems) > 0 {
 		return &run.report, err
 	}
+	drafts, err := c.listDrafts(ctx, options.Path)
+	if err != nil {
+		return nil, err
+	}
+	draftDeadline := clock.Now()
+	for _, draft := range drafts {
+		draftDeadline = max(draftDeadline, clock.Now()+options.SettleTime-getDraftAge(&draft.DraftSummary))
+	}
 	if root.IsDirectory {
 		group, groupContext := errgroup.WithContext(ctx)
 		group.SetLimit(directoryConcurrency)
@@ -106,6 +114,13 @@ func (c *Client) Check(ctx context.Context, options CheckOptions) (*CheckReport,
 	}
 	if err := run.settleSuspects(ctx); err != nil {
 		return nil, err
+	}
+	if drafts, err = c.awaitPublication(ctx, drafts, draftDeadline); err != nil {
+		return nil, err
+	}
+	for _, draft := range drafts {
+		key, _ := ParseKey(draft.path) // The path is that of an entry.
+		run.addDifference(PathStatus{Key: key, State: StateUnpublished, Inode: draft.File.Inode})
 	}
 	slices.SortFunc(run.report.Differences, func(left, right PathStatus) int {
 		return strings.Compare(left.Key, right.Key)
@@ -167,7 +182,7 @@ func (c *checker) recordPage(ctx context.Context, reply *compareReply) error {
 	return c.settleSuspects(ctx)
 }
 
-// settleSuspects inspects the suspects until each has changed, or the settle time has passed. That time
+// settleSuspects inspects the suspects until each has advanced, or the settle time has passed. That time
 // does not run for the keys of a directory move in progress, which has no fixed bound.
 func (c *checker) settleSuspects(ctx context.Context) error {
 	deadline := clock.Now() + c.options.SettleTime
@@ -181,19 +196,40 @@ func (c *checker) settleSuspects(ctx context.Context) error {
 			return err
 		}
 		for _, result := range results {
-			if result != c.suspects[result.Key] {
+			if result.hasAdvancedFrom(c.suspects[result.Key]) {
 				delete(c.suspects, result.Key)
 				c.report.InFlightCount++
+			} else {
+				c.suspects[result.Key] = result
 			}
 		}
 	}
 	for _, difference := range c.suspects {
-		if c.report.DifferenceCount++; c.report.DifferenceCount <= maxListedDifferences {
-			c.report.Differences = append(c.report.Differences, difference)
-		}
+		c.addDifference(difference)
 	}
 	clear(c.suspects)
 	return nil
+}
+
+func (c *checker) addDifference(difference PathStatus) {
+	if c.report.DifferenceCount++; c.report.DifferenceCount <= maxListedDifferences {
+		c.report.Differences = append(c.report.Differences, difference)
+	}
+}
+
+// hasAdvancedFrom reports whether the sides agree, or the one that was behind in earlier has taken a change of the
+// other. A further change of the side that is ahead is no progress.
+func (p *PathStatus) hasAdvancedFrom(earlier PathStatus) bool {
+	switch {
+	case p.State.IsAgreed():
+		return true
+	case earlier.State == StateImporting:
+		return p.FileVersion != earlier.FileVersion
+	case earlier.State == StateExporting, earlier.State == StateMoving, earlier.State == StateDeleting:
+		return p.BucketVersion != earlier.BucketVersion || p.State == StateImporting ||
+			p.FileVersion != earlier.FileVersion && p.FileVersion == p.BucketVersion && p.FileVersion != ""
+	}
+	return *p != earlier
 }
 
 func (c *checker) isWaitingForMove(ctx context.Context) bool {

@@ -33,9 +33,11 @@ type nodeStatus struct {
 	State StateStatus
 	// MovingDirectories is the result of reconcile.Service.ListMovingDirectories.
 	MovingDirectories []string
+	// Drafts has the oldest ones of the led shards.
+	Drafts []UnpublishedFile
 }
 
-// UnpublishedFile has writes of an NFS host, which has neither closed nor unlocked it since.
+// UnpublishedFile has writes of a host, which has neither closed nor unlocked it since.
 type UnpublishedFile struct {
 	Path    string  `json:"path"`
 	Host    string  `json:"host"`
@@ -52,6 +54,7 @@ const (
 	StateUnsaved      State = "unsaved"      // created and not saved yet
 	StateNotImported  State = "not-imported" // in a directory that no host has used yet
 	StateExporting    State = "exporting"    // the bucket lacks a save
+	StateUnpublished  State = "unpublished"  // the bucket lacks durable writes that their host has not published
 	StateDeleting     State = "deleting"     // the bucket has a key that the file side removed or renamed
 	StateMoving       State = "moving"       // the bucket has the content under its former key
 	StateImporting    State = "importing"    // the file side lacks a change of the bucket

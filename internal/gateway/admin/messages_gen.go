@@ -599,8 +599,8 @@ func (z inspectRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Sync.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sync")
@@ -639,6 +639,14 @@ func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.MovingDirectories)))
 	for za0002 := range z.MovingDirectories {
 		o = msgp.AppendString(o, z.MovingDirectories[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Drafts)))
+	for za0003 := range z.Drafts {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Drafts[za0003].Path)
+		o = msgp.AppendString(o, z.Drafts[za0003].Host)
+		o = msgp.AppendFloat64(o, z.Drafts[za0003].Seconds)
 	}
 	return
 }
@@ -816,6 +824,61 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Drafts")
+			return
+		}
+		if cap(z.Drafts) >= int(zb0005) {
+			z.Drafts = (z.Drafts)[:zb0005]
+		} else {
+			z.Drafts = make([]UnpublishedFile, zb0005)
+		}
+		for za0003 := range z.Drafts {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Drafts", za0003)
+				return
+			}
+			for zb0006 > 0 {
+				z.Drafts[za0003].Path, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drafts", za0003, "Path")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Drafts[za0003].Host, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drafts", za0003, "Host")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Drafts[za0003].Seconds, bts, err = msgp.ReadFloat64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drafts", za0003, "Seconds")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -837,6 +900,10 @@ func (z *nodeStatus) Msgsize() (s int) {
 	s += z.State.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.MovingDirectories {
 		s += msgp.StringPrefixSize + len(z.MovingDirectories[za0002])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Drafts {
+		s += 1 + msgp.StringPrefixSize + len(z.Drafts[za0003].Path) + msgp.StringPrefixSize + len(z.Drafts[za0003].Host) + msgp.Float64Size
 	}
 	return
 }

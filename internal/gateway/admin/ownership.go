@@ -91,9 +91,13 @@ func assessOwnership(replies []membership.Reply[nodeStatus]) (serving Answer, ac
 		case bucket.OwnershipPending:
 			return Answer{"no", "The former owner of the prefix can still act."},
 				"Wait until the transfer of the prefix has ended."
+		case bucket.OwnershipOutdated:
+			return Answer{"no", "The disk of the gateway is from before other gateways joined."},
+				"Empty its data and TLS directories and join again. If the others are gone for good, create a new cluster."
 		case bucket.OwnershipLost:
 			return Answer{"no", "The prefix was transferred to another cluster."},
-				"Stop this cluster once its export backlog is 0. Its unexported saves become conflict copies."
+				"Stop this cluster once its export backlog is 0 and it lists no unpublished file. " +
+					"Its unexported saves become conflict copies."
 		}
 	}
 	return Answer{}, ""

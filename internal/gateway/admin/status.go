@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -56,8 +57,10 @@ type Status struct {
 	RetainedCopies namespace.RetentionTotals `json:"retained_copies"`
 	State          StateStatus               `json:"state"`
 
-	hasTransitions                   bool
-	suspendedCount, UnrecoveredCount int
+	// drafts has the oldest ones. Unlike the other UnpublishedFiles, they are durable.
+	drafts                             []UnpublishedFile
+	hasTransitions, hasSkippedMessages bool
+	suspendedCount, UnrecoveredCount   int
 	// hasUnmeasuredFeed is set while a gateway waits for its first canary, or cannot write any.
 	hasUnmeasuredFeed bool
 	hasFailingCanary  bool
@@ -107,26 +110,24 @@ type StuckKey struct {
 func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty) (*nodeStatus, error) {
 	report := &nodeStatus{Chunks: s.Chunks.GetStatus(), IsDiskFull: s.Node.IsDiskFull()}
 	report.OwnershipState = uint8(s.Bucket.GetOwnership().State)
+	var drafts []namespace.DraftSummary
 	// Transitions are read before the backlogs into which they turn.
 	for _, leader := range s.Node.ListLeaders() {
 		report.State.addShards(describeState(leader))
 		if leader.IsSuspended() {
 			report.SuspendedCount++
 		}
-		_ = leader.ReadLocal(func(view *statemachine.View) {
-			if leader.IsSuspended() || namespace.HasRecoveryState(view) {
-				report.UnrecoveredCount++
-			}
-			report.HasSkippedMessages = report.HasSkippedMessages || statemachine.HasSkippedMessages(view)
+		var pending state.PendingKind
+		err := leader.ReadLocal(func(view *statemachine.View) {
+			pending = state.FindPendingKinds(view, state.PendingTransition|state.PendingFailedMessage|state.PendingRecovery)
+			drafts = append(drafts, namespace.ReadDraftPage(view, nil).Drafts...)
 		})
-		checks, err := namespace.ListEmptyChecks.Call(ctx, leader, leader.Shard, &namespace.DirectoryPage{Limit: 1})
-		isSettled := false
-		if err == nil && len(checks.Directories) == 0 {
-			_ = leader.ReadLocal(func(view *statemachine.View) {
-				isSettled = len(statemachine.ListOutboxes(view)) == 0 && !statemachine.HasDirtyIDs(view)
-			})
+		if leader.IsSuspended() || pending&state.PendingRecovery != 0 {
+			report.UnrecoveredCount++
 		}
-		report.HasTransitions = report.HasTransitions || !isSettled
+		report.HasSkippedMessages = report.HasSkippedMessages || pending&state.PendingFailedMessage != 0
+		report.HasTransitions = report.HasTransitions || pending&state.PendingTransition != 0 || err != nil ||
+			leader.IsSuspended()
 		if leases, err := namespace.ListLeases.Call(ctx, leader, leader.Shard, &wire.Empty{}); err == nil {
 			report.HostCount += len(leases.Leases)
 		}
@@ -136,7 +137,7 @@ func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty
 			report.RetainedCopies.AddTotals(totals)
 		}
 	}
-	report.UnpublishedFiles = s.listUnpublishedFiles(ctx)
+	report.UnpublishedFiles, report.Drafts = s.listUnpublishedFiles(ctx), s.describeOldestDrafts(ctx, drafts)
 	report.Sync = *s.Syncer.GetStatus(ctx)
 	report.MovingDirectories = s.listMovingDirectories(ctx)
 	return report, nil
@@ -209,7 +210,9 @@ func (s *Status) addReport(report *nodeStatus) {
 	s.ExportBacklog += total.ExportBacklog
 	s.MoveBacklog += total.MoveBacklog
 	s.StuckCount += total.StuckCount
-	s.addUnpublishedFiles(report.UnpublishedFiles)
+	s.UnpublishedFiles = selectOldestFiles(s.UnpublishedFiles, report.UnpublishedFiles, report.Drafts)
+	s.drafts = selectOldestFiles(s.drafts, report.Drafts)
+	s.hasSkippedMessages = s.hasSkippedMessages || report.HasSkippedMessages
 	s.ChunkBytes += report.Chunks.ByteCount
 	for _, walk := range total.Walks {
 		s.Moves = append(s.Moves, Move{walk.Prefix, walk.Cursor})

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -42,18 +44,37 @@ func (c *Client) ImportPrefix(ctx context.Context, path string, reportProgress f
 // AwaitAgreement returns once both sides have every change at or below path that preceded the call.
 func (c *Client) AwaitAgreement(ctx context.Context, path string) error {
 	causeByStuckKey, err := c.SyncPath(ctx, path, nil)
-	if len(causeByStuckKey) > 0 {
-		return fmt.Errorf("%s (stuck keys: %d)", slices.Min(slices.Collect(maps.Values(causeByStuckKey))),
-			len(causeByStuckKey))
+	return cmp.Or(newStuckKeysError(causeByStuckKey), err)
+}
+
+// AwaitSavedData is AwaitAgreement that also fails if durable writes at or below path stay unpublished. isAbsent means
+// that neither side has path.
+func (c *Client) AwaitSavedData(ctx context.Context, path string) (isAbsent bool, err error) {
+	reply, err := CallGateway(ctx, c, path, syncMethod, &syncRequest{Path: path, IsFromOperator: true})
+	if err != nil {
+		return false, err
 	}
-	return err
+	err = newStuckKeysError(reply.CauseByStuckKey)
+	if len(reply.Drafts) > 0 {
+		err = errors.Join(err, newUnpublishedError(reply.Drafts))
+	}
+	return reply.IsAbsent, err
+}
+
+// newStuckKeysError returns nil if causeByStuckKey is empty.
+func newStuckKeysError(causeByStuckKey map[string]string) error {
+	if len(causeByStuckKey) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s (stuck keys: %d)", slices.Min(slices.Collect(maps.Values(causeByStuckKey))),
+		len(causeByStuckKey))
 }
 
 // SyncPath is AwaitAgreement for the keys that are not in the result, which includes skipped.
 func (c *Client) SyncPath(
 	ctx context.Context, path string, skipped map[string]string,
 ) (causeByStuckKey map[string]string, err error) {
-	reply, err := CallGateway(ctx, c, path, syncMethod, &syncRequest{path, skipped})
+	reply, err := CallGateway(ctx, c, path, syncMethod, &syncRequest{Path: path, CauseByStuckKey: skipped})
 	if err != nil {
 		return nil, err
 	}
@@ -76,9 +97,45 @@ func (s *Server) serveSync(ctx context.Context, conn *rpc.Conn, request *syncReq
 	if err := cmp.Or(err, origin.CheckPrefix(keymap.DecodePrefix(names))); err != nil {
 		return nil, err
 	}
-	causeByStuckKey, err := s.Syncer.SyncPath(ctx, names, request.CauseByStuckKey)
+	reply := &syncReply{}
+	if request.IsFromOperator {
+		err = s.syncSavedData(ctx, request.Path, names, reply)
+	} else {
+		reply.CauseByStuckKey, err = s.Syncer.SyncPath(ctx, names, request.CauseByStuckKey)
+	}
 	if status.Is(err, status.Unavailable) && ctx.Err() == nil { // the caller's router would retry without end
 		err = status.Errorf(status.Internal, "%v", err)
 	}
-	return &syncReply{causeByStuckKey}, err
+	return reply, err
+}
+
+// syncSavedData sets every field of reply. names are those of path.
+func (s *Server) syncSavedData(ctx context.Context, path string, names []string, reply *syncReply) error {
+	client := NewClient(s.Node.Router())
+	drafts, err := client.listDrafts(ctx, path)
+	if err == nil {
+		drafts, err = client.awaitPublication(ctx, drafts, clock.Now()+publicationTimeout)
+	}
+	if err == nil {
+		reply.CauseByStuckKey, err = s.Syncer.SyncPath(ctx, names, nil)
+	}
+	if err != nil {
+		return err
+	}
+	for _, draft := range drafts[:min(len(drafts), maxUnpublishedFileCount)] {
+		reply.Drafts = append(reply.Drafts, draft.describeFile())
+	}
+	reply.IsAbsent, err = s.isAbsent(ctx, names)
+	return err
+}
+
+// isAbsent reads only the file side, which SyncPath has made current.
+func (s *Server) isAbsent(ctx context.Context, names []string) (bool, error) {
+	prefix := keymap.DecodePrefix(names)
+	_, isDirectory, err := s.findDirectory(ctx, prefix)
+	if err != nil || isDirectory {
+		return false, err
+	}
+	_, entry, err := s.FindKey(ctx, prefix[:len(prefix)-1])
+	return entry == nil, err
 }

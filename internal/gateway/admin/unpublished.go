@@ -37,10 +37,17 @@ func (s *Server) listUnpublishedFiles(ctx context.Context) (listed []Unpublished
 	return listed
 }
 
-func (s *Status) addUnpublishedFiles(files []UnpublishedFile) {
-	s.UnpublishedFiles = append(s.UnpublishedFiles, files...)
-	slices.SortFunc(s.UnpublishedFiles, func(a, b UnpublishedFile) int { return cmp.Compare(b.Seconds, a.Seconds) })
-	s.UnpublishedFiles = s.UnpublishedFiles[:min(len(s.UnpublishedFiles), maxUnpublishedFileCount)]
+// selectOldestFiles merges lists. A file has one item for each host.
+func selectOldestFiles(lists ...[]UnpublishedFile) []UnpublishedFile {
+	files, selected := slices.Concat(lists...), []UnpublishedFile{}
+	slices.SortFunc(files, func(a, b UnpublishedFile) int { return cmp.Compare(b.Seconds, a.Seconds) })
+	for _, file := range files {
+		isSame := func(other UnpublishedFile) bool { return other.Path == file.Path && other.Host == file.Host }
+		if len(selected) < maxUnpublishedFileCount && !slices.ContainsFunc(selected, isSame) {
+			selected = append(selected, file)
+		}
+	}
+	return selected
 }
 
 func (s *Status) addUnpublishedAdvice() {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,8 +9,12 @@ import (
 
 func TestStatusNamesWritesThatAreUnpublishedForAMinute(t *testing.T) {
 	var report Status
-	report.addUnpublishedFiles(make([]UnpublishedFile, maxUnpublishedFileCount))
-	report.addUnpublishedFiles([]UnpublishedFile{{"recent", "nfs-a", 59}, {"claims/old", "nfs-b", 60}})
+	newFiles := make([]UnpublishedFile, maxUnpublishedFileCount)
+	for index := range newFiles {
+		newFiles[index].Path = strconv.Itoa(index)
+	}
+	oldFiles := []UnpublishedFile{{"recent", "nfs-a", 59}, {"claims/old", "nfs-b", 60}}
+	report.UnpublishedFiles = selectOldestFiles(newFiles, oldFiles, oldFiles)
 	report.addAdvice(nil)
 	require.Len(t, report.UnpublishedFiles, maxUnpublishedFileCount)
 	require.Len(t, report.Actions, 1)

@@ -38,6 +38,14 @@ type syncRequest struct {
 	Path string
 	// CauseByStuckKey has the keys that are not waited for.
 	CauseByStuckKey map[string]string
+	// IsFromOperator asks for the other fields of the reply.
+	IsFromOperator bool
 }
 
-type syncReply struct{ CauseByStuckKey map[string]string }
+type syncReply struct {
+	CauseByStuckKey map[string]string
+	// Drafts preceded the call, and are still not published.
+	Drafts []UnpublishedFile
+	// IsAbsent means that neither side has the path.
+	IsAbsent bool
+}

@@ -241,13 +241,22 @@ func (z historyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *syncReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendMapHeader(o, uint32(len(z.CauseByStuckKey)))
 	for za0001, za0002 := range z.CauseByStuckKey {
 		o = msgp.AppendString(o, za0001)
 		o = msgp.AppendString(o, za0002)
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Drafts)))
+	for za0003 := range z.Drafts {
+		o, err = z.Drafts[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Drafts", za0003)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsAbsent)
 	return
 }
 
@@ -292,6 +301,35 @@ func (z *syncReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Drafts")
+			return
+		}
+		if cap(z.Drafts) >= int(zb0003) {
+			z.Drafts = (z.Drafts)[:zb0003]
+		} else {
+			z.Drafts = make([]UnpublishedFile, zb0003)
+		}
+		for za0003 := range z.Drafts {
+			bts, err = z.Drafts[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Drafts", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsAbsent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAbsent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -313,20 +351,26 @@ func (z *syncReply) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.StringPrefixSize + len(za0002)
 		}
 	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Drafts {
+		s += z.Drafts[za0003].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Path)
 	o = msgp.AppendMapHeader(o, uint32(len(z.CauseByStuckKey)))
 	for za0001, za0002 := range z.CauseByStuckKey {
 		o = msgp.AppendString(o, za0001)
 		o = msgp.AppendString(o, za0002)
 	}
+	o = msgp.AppendBool(o, z.IsFromOperator)
 	return
 }
 
@@ -379,6 +423,14 @@ func (z *syncRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFromOperator, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFromOperator")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -400,5 +452,6 @@ func (z *syncRequest) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.StringPrefixSize + len(za0002)
 		}
 	}
+	s += msgp.BoolSize
 	return
 }

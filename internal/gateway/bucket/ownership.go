@@ -22,6 +22,8 @@ const (
 	OwnershipPending
 	// OwnershipLost follows a transfer to another cluster, and is final.
 	OwnershipLost
+	// OwnershipOutdated means that the gateway has a disk from before its cluster had other members.
+	OwnershipOutdated
 )
 
 // Ownership is the result of the last successful read of the ownership record.

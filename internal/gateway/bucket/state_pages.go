@@ -2,6 +2,8 @@ package bucket
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -48,6 +50,47 @@ func (p StatePages) getVersion(ctx context.Context, key string, version model.Ve
 			version, key, object.Version)
 	}
 	return body, err
+}
+
+// RepairPage removes the later versions and delete markers of the key. If version is gone, it removes only the markers
+// above a copy that an operator has put back.
+func (p StatePages) RepairPage(ctx context.Context, name, version string) (change string, err error) {
+	key := StatePagePrefix + name
+	current, err := p.Client.Head(ctx, key, "")
+	switch {
+	case err != nil && !status.Is(err, status.NotFound):
+		return "", err
+	case err == nil && (current.Metadata.IsArchived() || current.IsInArchiveTier):
+		return "is archived, so its files cannot be used", nil
+	case err == nil && current.Version == model.VersionID(version):
+		return "", nil
+	}
+	var later []Version
+	hasVersion := false
+	err = p.Client.ScanHistory(ctx, key, func(listed *Version) bool {
+		if hasVersion = listed.Version == model.VersionID(version); !hasVersion {
+			later = append(later, *listed)
+		}
+		return !hasVersion
+	})
+	if err != nil {
+		return "", err
+	}
+	if !hasVersion {
+		copyIndex := slices.IndexFunc(later, func(listed Version) bool { return !listed.IsDeleteMarker })
+		if copyIndex < 0 {
+			return "", status.Errorf(status.DataLoss, "key %q has no version %q", key, version)
+		}
+		later = later[:copyIndex]
+	}
+	for _, listed := range later {
+		change = "was deleted or overwritten, and has been restored"
+		err = p.Client.RemoveReservedVersion(ctx, key, listed.Version)
+		if err != nil {
+			return fmt.Sprintf("was deleted or overwritten, and will be lost when its version expires: %v", err), nil
+		}
+	}
+	return change, nil
 }
 
 // DeletePage leaves a delete marker where a policy or Object Lock forbids more.

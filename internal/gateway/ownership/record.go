@@ -23,7 +23,7 @@ const (
 // write decides between any two clusters whose prefixes overlap.
 type record struct {
 	Format int `json:"format"`
-	// Revision gives each version another ETag.
+	// Revision orders the versions, and gives each another ETag.
 	Revision uint64 `json:"revision"`
 	// Invariant: no two prefixes overlap, and no cluster has two claims.
 	Claims []claim `json:"owners"`
@@ -42,6 +42,8 @@ type claim struct {
 	// WaitSeconds is how long after a gateway first reads this claim a former owner can still act below WaitPrefix.
 	WaitSeconds int64  `json:"wait_seconds,omitempty"`
 	WaitPrefix  string `json:"wait_prefix,omitempty"`
+	// HasGrown means that a second gateway has joined. An earlier disk of the first one would be a majority by itself.
+	HasGrown bool `json:"has_grown,omitempty"`
 }
 
 func decodeRecord(body []byte) (*record, error) {

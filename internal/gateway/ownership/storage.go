@@ -1,9 +1,11 @@
 package ownership
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"reflect"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
@@ -15,7 +17,7 @@ const RecordKey = bucket.ReservedPrefix + "ownership"
 
 const (
 	maxRecordBytes = 8 << 20
-	// maxSearchedVersionCount bounds the search for the last valid version.
+	// maxSearchedVersionCount bounds the search for the latest valid version.
 	maxSearchedVersionCount = 100
 )
 
@@ -25,7 +27,7 @@ type storedRecord struct {
 	// current is the current version of RecordKey. It is zero if there is none.
 	current model.ObjectRef
 	// needsRewrite says that an object client has deleted or overwritten the object. The record is then
-	// that of the last valid version, so that such an accident transfers nothing.
+	// that of the latest valid version, so that such an accident transfers nothing.
 	needsRewrite bool
 }
 
@@ -34,20 +36,13 @@ func readRecord(ctx context.Context, root *bucket.Client, known *storedRecord) (
 	object, err := root.Head(ctx, RecordKey, "")
 	switch {
 	case status.Is(err, status.NotFound):
-		return findLastValidRecord(ctx, root, model.ObjectRef{})
+		return findLatestRecord(ctx, root, model.ObjectRef{}, known)
 	case err != nil:
 		return nil, err
 	case known != nil && known.current == object.ObjectRef:
 		return known, nil
 	}
-	decoded, err := readVersion(ctx, root, &object.ObjectRef)
-	if err != nil {
-		return nil, err
-	}
-	if decoded == nil {
-		return findLastValidRecord(ctx, root, object.ObjectRef)
-	}
-	return &storedRecord{record: decoded, current: object.ObjectRef}, nil
+	return findLatestRecord(ctx, root, object.ObjectRef, known)
 }
 
 // readVersion returns nil if the body of version is no record.
@@ -70,28 +65,58 @@ func readVersion(ctx context.Context, root *bucket.Client, version *model.Object
 	return decoded, nil
 }
 
-// findLastValidRecord returns an empty record if no version is valid.
-func findLastValidRecord(ctx context.Context, root *bucket.Client, current model.ObjectRef) (*storedRecord, error) {
-	var versions []model.ObjectRef
-	err := root.ScanHistory(ctx, RecordKey, func(version *bucket.Version) bool {
-		if !version.IsDeleteMarker {
+// listEarlierVersions returns the versions other than current, newest first. hasKnown means that they end above the
+// version of known, which may be nil.
+func listEarlierVersions(
+	ctx context.Context, root *bucket.Client, current model.ObjectRef, known *storedRecord,
+) (versions []model.ObjectRef, hasKnown bool, err error) {
+	err = root.ScanHistory(ctx, RecordKey, func(version *bucket.Version) bool {
+		hasKnown = known != nil && known.current.Version != "" && version.Version == known.current.Version
+		if !hasKnown && !version.IsDeleteMarker && version.Version != current.Version {
 			versions = append(versions, version.ObjectRef)
 		}
-		return len(versions) < maxSearchedVersionCount
+		return !hasKnown && len(versions) < maxSearchedVersionCount
 	})
+	return versions, hasKnown, err
+}
+
+// findLatestRecord returns the valid version with the highest revision, or an empty record. Each write of a gateway
+// raises the revision, so a later version that does not is a copy from a backup.
+func findLatestRecord(
+	ctx context.Context, root *bucket.Client, current model.ObjectRef, known *storedRecord,
+) (*storedRecord, error) {
+	latest := &storedRecord{current: current}
+	var err error
+	if current.Version != "" {
+		latest.record, err = readVersion(ctx, root, &current)
+	}
+	if err != nil {
+		return nil, err
+	}
+	versions, hasKnown, err := listEarlierVersions(ctx, root, current, known)
 	if err != nil {
 		return nil, err
 	}
 	for _, version := range versions {
-		decoded, err := readVersion(ctx, root, &version)
-		if err != nil {
+		earlier, err := readVersion(ctx, root, &version)
+		isGone := status.Is(err, status.NotFound) || status.Is(err, status.DataLoss) || status.Is(err, status.Archived)
+		if err != nil && (!isGone || latest.record == nil) {
 			return nil, err
 		}
-		if decoded != nil {
-			return &storedRecord{record: decoded, current: current, needsRewrite: true}, nil
-		}
+		latest.addEarlierRecord(earlier)
 	}
-	return &storedRecord{record: &record{}, current: current}, nil
+	if hasKnown && known.Revision > 0 {
+		latest.addEarlierRecord(known.record)
+	}
+	latest.record = cmp.Or(latest.record, &record{})
+	return latest, nil
+}
+
+// addEarlierRecord replaces the record of s with earlier, which may be nil, unless a gateway wrote the former later.
+func (s *storedRecord) addEarlierRecord(earlier *record) {
+	if earlier != nil && (s.record == nil || earlier.Revision >= s.Revision && !reflect.DeepEqual(earlier, s.record)) {
+		s.record, s.needsRewrite = earlier, true
+	}
 }
 
 // replaceRecord fails with status.Stale unless previous is still current.

@@ -73,6 +73,9 @@ func (w *Watcher) tryTransfer(ctx context.Context, own claim, skipsWait bool) (i
 	}
 	next := stored.clone()
 	held := next.findClaim(own.Cluster)
+	if w.isOutdated(held) {
+		return false, status.Errorf(status.InvalidArgument, "%s", outdatedText)
+	}
 	if held != nil && (held.WaitSeconds == 0 || !skipsWait) {
 		return true, nil
 	}

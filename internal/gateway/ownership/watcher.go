@@ -34,6 +34,10 @@ type Config struct {
 	// CheckRemoval fails with shard.ErrRemoved if the gateway must stop.
 	// No version of the record counts before it has passed.
 	CheckRemoval func(context.Context) error
+	// HasGrown reports whether this gateway knows of another member, present or removed.
+	HasGrown func() bool
+	// KeepDrafts runs after each check of a former owner.
+	KeepDrafts func(context.Context) error
 	// Address is that of the gateway, and LeaseDuration that of its hosts.
 	Address       string
 	LeaseDuration time.Duration
@@ -115,6 +119,9 @@ func (w *Watcher) checkRecord(ctx context.Context, own claim) error {
 	if err != nil || !w.canWrite() {
 		return err
 	}
+	if w.isFormerOwner(stored, own) {
+		return w.config.KeepDrafts(ctx)
+	}
 	next, err := w.planUpdate(stored, own)
 	if err != nil || next == nil {
 		return err
@@ -179,6 +186,8 @@ func (w *Watcher) assessRecord(stored *storedRecord, own claim) bucket.Ownership
 		return refuse(bucket.OwnershipRefused, "%s: cluster %s, with the gateway %s, serves prefix %q of the bucket; "+
 			"to replace that cluster, run duplexfs ownership transfer",
 			RefusalText, other.Cluster, other.Gateway, other.Prefix)
+	case w.isOutdated(held):
+		return refuse(bucket.OwnershipOutdated, "%s", outdatedText)
 	case held == nil || held.LeaseSeconds < own.LeaseSeconds:
 		return bucket.Ownership{} // planUpdate writes the claim, or the lease that a successor must wait out.
 	case held.WaitSeconds > 0 && w.waitStart == 0:
@@ -190,6 +199,14 @@ func (w *Watcher) assessRecord(stored *storedRecord, own claim) bucket.Ownership
 			"which serves in %d s", own.Prefix, roundUpToSeconds(remaining))
 	}
 	return bucket.Ownership{State: bucket.OwnershipHeld}
+}
+
+const outdatedText = "the disk of this gateway is from before other gateways joined its cluster: empty its data " +
+	"and TLS directories and join again, or create a new cluster if the others are gone for good"
+
+// isOutdated reports whether this gateway takes itself for the whole cluster of held, which may be nil, and is not.
+func (w *Watcher) isOutdated(held *claim) bool {
+	return held != nil && held.HasGrown && !w.config.HasGrown()
 }
 
 // RefusalText begins the error of a cluster that has never owned its prefix, because another one does.
@@ -217,6 +234,7 @@ func (w *Watcher) planUpdate(stored *storedRecord, own claim) (*record, error) {
 		return next, next.addClaim(own)
 	}
 	previous := *held
+	held.HasGrown = held.HasGrown || w.config.HasGrown()
 	held.LeaseSeconds = max(held.LeaseSeconds, own.LeaseSeconds)
 	if w.getRemainingWait(held) <= 0 { // A gateway that starts later then need not wait again.
 		held.endWait()

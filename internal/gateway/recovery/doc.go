@@ -7,7 +7,8 @@
 //  1. The lost gateways are removed. One that is only behind a partition learns that from the bucket, and exits.
 //  2. Each shard without a majority continues from its most current replica.
 //  3. All shards stop serving for one lease period, and then export the saves, renames, moves and deletes that the
-//     bucket lacks. If that includes a file, they wait 10 s for object writes that race with it.
+//     bucket lacks, including those in drafts and outboxes. If that includes a file, they wait 10 s for object writes
+//     that race with it.
 //  4. All shards start again from the bucket. Hosts wait until the extended attributes are back.
 //
 // The cluster keeps the report until it has been printed, so an interrupted run can be repeated.

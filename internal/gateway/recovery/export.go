@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -118,6 +119,10 @@ func (e *entryExporter) exportEntry(ctx context.Context) (err error) {
 		save.RefusalCause = err.Error()
 		e.result.Stored, err = e.keepRefusedFile(ctx, *source)
 	}
+	if conflict := e.entry.Conflict; conflict != nil && isDraftCopy(conflict) && e.result.Stored != nil {
+		_, name := keymap.SplitKey(conflict.OriginalPath)
+		save.Key, save.ConflictKey = e.order.Prefix+keymap.DecodeName(name), e.result.Stored.Key
+	}
 	if admin.IsKeyRefused(err) || status.Is(err, status.DataLoss) {
 		save.LossCause = err.Error()
 		slog.Warn("save lost", "audit", true, "path", save.Key, "host", source.Sync.Host, "cause", save.LossCause)
@@ -126,6 +131,10 @@ func (e *entryExporter) exportEntry(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+func isDraftCopy(conflict *namespace.Conflict) bool {
+	return conflict.Cause == namespace.CauseUnpublishedDraft || conflict.Cause == namespace.CauseLostDirectory
 }
 
 // exportFile stores source under its key or, if another version keeps that, as a conflict copy.
@@ -261,7 +270,7 @@ func (e *entryExporter) storeCopy(
 	}
 	conflict := &namespace.Conflict{
 		OriginalPath: keymap.EncodePath(e.key), Host: source.Sync.Host, Cause: causeRecovery,
-		Time: source.Snapshot.Stat.ChangeTime,
+		Time: time.Now().UnixNano(),
 	}
 	if prefix != e.order.Prefix {
 		conflict.Cause = namespace.CauseLostDirectory

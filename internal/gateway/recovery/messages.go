@@ -42,6 +42,12 @@ const (
 	stepRecordSaves
 	stepStoreReport
 	stepReadReport
+	// The remaining steps need cluster version 5.
+	stepKeepUnpublished
+	stepScanUndelivered
+	stepRepairMarkers
+	stepKeepOrphanedDraft
+	stepCount
 )
 
 type recoveryRequest struct {
@@ -64,6 +70,10 @@ type recoveryRequest struct {
 	Write            keytable.DirectWrite
 	// SkippedKeys is that of Options, in every step.
 	SkippedKeys []string
+	// Applied is the argument of namespace.ScanUndelivered.
+	Applied       []uint64
+	MarkerRepairs []namespace.MarkerRepair
+	Draft         *namespace.StagedDraft
 }
 
 type recoveryReply struct {
@@ -82,13 +92,17 @@ type recoveryReply struct {
 	// PermissionOrders continue those of the request.
 	PermissionOrders []permissionOrder
 	Displaced        []model.ObjectRef
+	// Received and Trimmed are the results of statemachine.GetMailboxSequences.
+	Received, Trimmed []uint64
+	Undelivered       namespace.Undelivered
 }
 
 // inspectedKey is the current version of a key, and what the key's record knows about it.
 type inspectedKey struct {
 	// Current has only its key if that is absent.
 	Current model.ObjectRef
-	// IsKnown means that the record has Current, or the intent that created it. The other fields are zero otherwise.
+	// IsKnown means that the record has Current, or the intent that created it. The other fields are zero otherwise,
+	// unless an undelivered notice has released Current.
 	IsKnown    bool
 	IsReleased bool
 	IsUnlinked bool

@@ -768,8 +768,8 @@ func (z *permissionOrder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendBytes(o, z.Cursor)
 	o, err = z.Suspension.MarshalMsg(o)
 	if err != nil {
@@ -840,6 +840,19 @@ func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Displaced", za0008)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Received)))
+	for za0009 := range z.Received {
+		o = msgp.AppendUint64(o, z.Received[za0009])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Trimmed)))
+	for za0010 := range z.Trimmed {
+		o = msgp.AppendUint64(o, z.Trimmed[za0010])
+	}
+	o, err = z.Undelivered.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Undelivered")
+		return
 	}
 	return
 }
@@ -1079,6 +1092,56 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Received")
+			return
+		}
+		if cap(z.Received) >= int(zb0011) {
+			z.Received = (z.Received)[:zb0011]
+		} else {
+			z.Received = make([]uint64, zb0011)
+		}
+		for za0009 := range z.Received {
+			z.Received[za0009], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Received", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trimmed")
+			return
+		}
+		if cap(z.Trimmed) >= int(zb0012) {
+			z.Trimmed = (z.Trimmed)[:zb0012]
+		} else {
+			z.Trimmed = make([]uint64, zb0012)
+		}
+		for za0010 := range z.Trimmed {
+			z.Trimmed[za0010], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trimmed", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Undelivered.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Undelivered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1125,14 +1188,15 @@ func (z *recoveryReply) Msgsize() (s int) {
 	for za0008 := range z.Displaced {
 		s += z.Displaced[za0008].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Received) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Trimmed) * (msgp.Uint64Size)) + z.Undelivered.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, z.Cursor)
@@ -1209,6 +1273,27 @@ func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeys)))
 	for za0010 := range z.SkippedKeys {
 		o = msgp.AppendString(o, z.SkippedKeys[za0010])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Applied)))
+	for za0011 := range z.Applied {
+		o = msgp.AppendUint64(o, z.Applied[za0011])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MarkerRepairs)))
+	for za0012 := range z.MarkerRepairs {
+		o, err = z.MarkerRepairs[za0012].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkerRepairs", za0012)
+			return
+		}
+	}
+	if z.Draft == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Draft.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Draft")
+			return
+		}
 	}
 	return
 }
@@ -1480,6 +1565,67 @@ func (z *recoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if cap(z.Applied) >= int(zb0014) {
+			z.Applied = (z.Applied)[:zb0014]
+		} else {
+			z.Applied = make([]uint64, zb0014)
+		}
+		for za0011 := range z.Applied {
+			z.Applied[za0011], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied", za0011)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0015 uint32
+		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkerRepairs")
+			return
+		}
+		if cap(z.MarkerRepairs) >= int(zb0015) {
+			z.MarkerRepairs = (z.MarkerRepairs)[:zb0015]
+		} else {
+			z.MarkerRepairs = make([]namespace.MarkerRepair, zb0015)
+		}
+		for za0012 := range z.MarkerRepairs {
+			bts, err = z.MarkerRepairs[za0012].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkerRepairs", za0012)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Draft = nil
+		} else {
+			if z.Draft == nil {
+				z.Draft = new(namespace.StagedDraft)
+			}
+			bts, err = z.Draft.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Draft")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1494,7 +1640,7 @@ func (z *recoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *recoveryRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Cursor) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint32Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Cursor) + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Obsolete {
 		s += z.Obsolete[za0001].Msgsize()
 	}
@@ -1529,6 +1675,15 @@ func (z *recoveryRequest) Msgsize() (s int) {
 	s += z.Write.Msgsize() + msgp.ArrayHeaderSize
 	for za0010 := range z.SkippedKeys {
 		s += msgp.StringPrefixSize + len(z.SkippedKeys[za0010])
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Applied) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0012 := range z.MarkerRepairs {
+		s += z.MarkerRepairs[za0012].Msgsize()
+	}
+	if z.Draft == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Draft.Msgsize()
 	}
 	return
 }

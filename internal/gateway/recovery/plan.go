@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
@@ -84,18 +83,13 @@ func (p *exportPlan) exportSaves(ctx context.Context) error {
 	if err := p.scanShards(ctx); err != nil {
 		return err
 	}
-	uninspected := map[statemachine.ShardID][]string{}
+	var names []string
 	for _, files := range p.files {
 		for _, file := range files {
-			if shard := p.getKeyShard(file.key); p.keys[file.key] == nil {
-				uninspected[shard] = append(uninspected[shard], file.key)
-			}
+			names = append(names, file.key)
 		}
 	}
-	err := sendBatches(ctx, p.recovery, uninspected, func(keys []string) recoveryRequest {
-		return recoveryRequest{Step: stepInspectKeys, Keys: keys}
-	}, p.addKeys)
-	if err != nil {
+	if err := p.inspectFurtherKeys(ctx, names); err != nil {
 		return err
 	}
 	pending, isOrdered := p.selectUnexportedFiles(), true
@@ -110,6 +104,20 @@ func (p *exportPlan) exportSaves(ctx context.Context) error {
 		pending, isOrdered = deferred, len(deferred) < len(pending) && passCount < maxOrderedPassCount
 	}
 	return nil
+}
+
+// inspectFurtherKeys adds those of names to p.keys that it lacks.
+func (p *exportPlan) inspectFurtherKeys(ctx context.Context, names []string) error {
+	slices.Sort(names)
+	uninspected := map[statemachine.ShardID][]string{}
+	for _, name := range slices.Compact(names) {
+		if shard := p.getKeyShard(name); p.keys[name] == nil {
+			uninspected[shard] = append(uninspected[shard], name)
+		}
+	}
+	return sendBatches(ctx, p.recovery, uninspected, func(keys []string) recoveryRequest {
+		return recoveryRequest{Step: stepInspectKeys, Keys: keys}
+	}, p.addKeys)
 }
 
 func (r *recovery) getKeyShard(key string) statemachine.ShardID {
@@ -127,8 +135,19 @@ func (p *exportPlan) scanShards(ctx context.Context) error {
 	err := p.callShards(ctx, recoveryRequest{Step: stepScanDirectories}, func(_ *recoveryRequest, reply *recoveryReply) {
 		p.tree.addRemainder(&reply.Remainder)
 	})
+	if err != nil {
+		return err
+	}
+	moved := map[statemachine.ShardID][]model.InodeID{}
+	for _, id := range p.tree.resolvePrefixes() {
+		moved[id.Home()] = append(moved[id.Home()], id)
+	}
+	notices, err := p.collectPendingChanges(ctx)
 	if err == nil {
 		err = p.callShards(ctx, recoveryRequest{Step: stepInspectMarkedKeys}, p.addKeys)
+	}
+	if err == nil {
+		err = p.applyNotices(ctx, notices)
 	}
 	if err != nil {
 		return err
@@ -136,10 +155,6 @@ func (p *exportPlan) scanShards(ctx context.Context) error {
 	owners, err := p.traceOwners(ctx)
 	if err != nil {
 		return err
-	}
-	moved := map[statemachine.ShardID][]model.InodeID{}
-	for _, id := range p.tree.resolvePrefixes() {
-		moved[id.Home()] = append(moved[id.Home()], id)
 	}
 	annotated := map[statemachine.ShardID][]exportOrder{}
 	err = p.runOnShards(ctx, func(ctx context.Context, shard statemachine.ShardID) error {
@@ -173,7 +188,7 @@ func (p *exportPlan) addFiles(shard statemachine.ShardID, remainder *namespace.R
 		p.completeUntil[shard] = max(known, remainder.LastChangeTime)
 	}
 	for _, entry := range remainder.Entries {
-		key := p.tree.getPrefix(entry.File.Location.Directory) + keymap.DecodeName(entry.File.Location.Name)
+		key := p.getKey(entry.File.Location)
 		p.files[entry.File.Inode] = append(p.files[entry.File.Inode], &survivingFile{SurvivingEntry: entry, key: key})
 	}
 }

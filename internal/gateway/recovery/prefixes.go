@@ -16,6 +16,8 @@ type directoryNode struct {
 	// location is the one with the highest renameCount that any shard has.
 	location    model.Location
 	renameCount uint64
+	// stat is the DirectoryStat of the entry at location, or nil.
+	stat *model.Stat
 	// The next three are those of the record, if hasRecord is set.
 	prefix    string
 	order     namespace.PrefixOrder
@@ -28,7 +30,11 @@ type directoryNode struct {
 
 func (t directoryTree) addRemainder(remainder *namespace.Remainder) {
 	for _, entry := range remainder.Entries {
-		if node, unchecked := t.addLocation(entry.File, entry.RenameCount), entry.Sync.UncheckedRename; unchecked != nil {
+		node := t.addLocation(entry.File, entry.RenameCount)
+		if entry.RenameCount == node.renameCount {
+			node.stat = entry.DirectoryStat
+		}
+		if unchecked := entry.Sync.UncheckedRename; unchecked != nil {
 			node.pendingPrefixes = append(node.pendingPrefixes, *unchecked)
 		}
 	}
@@ -47,6 +53,9 @@ func (t directoryTree) addLocation(directory model.FileRef, renameCount uint64) 
 		t[directory.Inode] = &directoryNode{}
 	}
 	node := t[directory.Inode]
+	if renameCount > node.renameCount {
+		node.stat = nil
+	}
 	if renameCount >= node.renameCount {
 		node.location, node.renameCount = directory.Location, renameCount
 	}

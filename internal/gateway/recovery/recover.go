@@ -48,6 +48,9 @@ type Report struct {
 	IsDryRun bool `json:"dry_run"`
 	// Shards lists the data shards that lost their majority.
 	Shards []RecoveredShard `json:"shards"`
+	// DependentShards lists the data shards that kept their majority, but had passed changes to the lost replicas of other
+	// shards. The old key of a file that was removed or renamed after CompleteUntil can remain.
+	DependentShards []RecoveredShard `json:"dependent_shards,omitempty"`
 	// SystemShard is nil if the shard with the certificates, tokens and members kept its majority.
 	SystemShard *RecoveredShard `json:"system_shard,omitempty"`
 	// ExportedCount counts the saves that the bucket lacked and now has under their keys. Exceptions lists the others.
@@ -284,7 +287,7 @@ func sendBatches[Item any](
 // shard. It skips other lines, such as one that a crash has cut short.
 func (r *Report) AddAuditLog(auditLog io.Reader) error {
 	completeUntil := map[statemachine.ShardID]time.Time{}
-	for _, shard := range r.Shards {
+	for _, shard := range slices.Concat(r.DependentShards, r.Shards) {
 		completeUntil[shard.Shard] = shard.CompleteUntil
 	}
 	lines := bufio.NewScanner(auditLog)
@@ -339,6 +342,13 @@ func (r *Report) Print(output io.Writer) {
 				"A later change is missing unless it had reached the bucket.\nSHARD\tCOMPLETE UNTIL")
 	}
 	for _, shard := range r.Shards {
+		fmt.Fprintf(output, "%d\t%s\n", shard.Shard, admin.FormatTime(shard.CompleteUntil))
+	}
+	if len(r.DependentShards) > 0 {
+		fmt.Fprintln(output, "\nThese shards kept their majority, but had passed changes to the lost gateways. "+
+			"A file that was removed or renamed later can be back under its old name.\nSHARD\tCOMPLETE UNTIL")
+	}
+	for _, shard := range r.DependentShards {
 		fmt.Fprintf(output, "%d\t%s\n", shard.Shard, admin.FormatTime(shard.CompleteUntil))
 	}
 	if len(r.DoubtfulChanges) > 0 {

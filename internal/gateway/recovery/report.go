@@ -85,7 +85,9 @@ func (r *recovery) storeExportReport(ctx context.Context, report, earlier *Repor
 			rows = append(rows, makeReportRow(fmt.Sprint("shard ", shard.Shard), Report{Shards: []RecoveredShard{shard}}))
 		}
 	}
-	count := makeReportRow(fmt.Sprint("count ", r.counterFloor), Report{ExportedCount: report.ExportedCount})
+	count := makeReportRow(fmt.Sprint("count ", r.counterFloor), Report{
+		ExportedCount: report.ExportedCount, DependentShards: report.DependentShards,
+	})
 	return r.storeRootRows(ctx, append(rows, count, makeReportRow(exportedRowName, Report{}))...)
 }
 
@@ -106,6 +108,7 @@ func (r *recovery) readReport(ctx context.Context) (*storedReport, error) {
 			decodeErr = cmp.Or(decodeErr, json.Unmarshal(row.Value, &part))
 			report.ExportedCount += part.ExportedCount
 			report.Shards = append(report.Shards, part.Shards...)
+			report.DependentShards = append(report.DependentShards, part.DependentShards...)
 			report.Exceptions = append(report.Exceptions, part.Exceptions...)
 			report.UndeletedKeys = append(report.UndeletedKeys, part.UndeletedKeys...)
 			report.SystemShard = cmp.Or(report.SystemShard, part.SystemShard)

@@ -38,7 +38,7 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 	ctx = context.WithValue(bucket.WithPermissionRecords(ctx), skippedKeysKey{}, request.SkippedKeys)
 	caller, reply := shard.RecoveryCaller{Leader: leader}, &recoveryReply{}
 	switch step := request.Step; {
-	case request.Shard == statemachine.SystemShard || step > stepReadReport:
+	case request.Shard == statemachine.SystemShard || step >= stepCount:
 		err = status.Errorf(status.InvalidArgument, "shard %d has no recovery step %d", request.Shard, step)
 	case step == stepSuspend:
 		err = suspendShard(ctx, caller, request, reply)
@@ -57,6 +57,18 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 			reply.Remainder = *namespace.ScanDirectories(view, request.Cursor)
 		})
 		reply.Cursor = reply.Remainder.Next
+	case step == stepKeepUnpublished:
+		err = keepUnpublished(ctx, caller, request, reply)
+	case step == stepScanUndelivered:
+		err = readUncleared(ctx, leader, func(view *statemachine.View) {
+			reply.Undelivered = *namespace.ScanUndelivered(view, request.Cursor, request.Applied)
+		})
+		reply.Cursor = reply.Undelivered.Next
+	case step == stepRepairMarkers:
+		err = s.repairMarkers(ctx, caller, request)
+	case step == stepKeepOrphanedDraft && request.Draft != nil:
+		_, err = namespace.KeepOrphanedDraft.Call(ctx, caller, request.Shard,
+			&namespace.OrphanedDraft{Draft: *request.Draft, InodeFloor: request.CounterFloor})
 	case step == stepListDepartures:
 		err = readUncleared(ctx, leader, func(view *statemachine.View) {
 			reply.Departures = namespace.ListDepartures(view, request.Selected)

@@ -18,7 +18,7 @@ import (
 //msgp:vartuple PendingCorrection
 
 const (
-	tablePendingCorrection = 0x6d // directory, sequence: PendingCorrection. Without them: the last sequence
+	tablePendingCorrection = 0x61 // directory, sequence: PendingCorrection. Without them: the last sequence
 
 	// correctionBatchSize bounds the entries that one command visits, and so the pages that it loads.
 	correctionBatchSize = 1024

@@ -9,7 +9,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple DeleteBound DeleteBoundUpdate
 
-const tableDeleteBound = 0x6e // DeleteBound
+const tableDeleteBound = 0x60 // DeleteBound
 
 // DeleteBound limits the deletes that a shard has acknowledged and has no tombstone for. The event of a later write
 // can be imported without a request, however late it arrives. Its times are Unix nanoseconds on the store's clock.

@@ -40,6 +40,8 @@ type StagedDraft struct {
 	Retained      uint64
 	WriteBounds   []uint64
 	WasUnfinished bool
+	// StageTime is when the draft was first staged on this shard, in Unix nanoseconds. It is 0 in cluster version 4.
+	StageTime int64
 }
 
 // DraftEnd ends a draft on the shards that its file had left before it reached RenameCount.
@@ -59,6 +61,7 @@ var (
 func registerDrafts(registry *statemachine.Registry) {
 	draftEnded.Handle(registry, endEarlierDraft)
 	draftOrphaned.Handle(registry, keepOrphanedDraft)
+	registerUnpublished(registry)
 }
 
 // changeDraft applies a request that has a DraftID to that draft. entry is nil if the file has no name.
@@ -116,6 +119,12 @@ func stageDraft(txn *statemachine.Txn, command *SaveCommand, entry *Entry, end *
 		releaseDraftChunks(txn, previous)
 	} else if kv.Increment(txn, kv.MakeKey(tableDraftCount, uint64(end.Epoch))) > maxDraftCount {
 		return status.Errorf(status.NoSpace, "the host has %d staged drafts on shard %d", maxDraftCount, txn.Shard)
+	}
+	if txn.ClusterVersion >= 5 {
+		draft.StageTime = txn.Time
+		if previous != nil {
+			draft.StageTime = previous.StageTime
+		}
 	}
 	kv.SetRecord(txn, makeDraftKey(end.Epoch, end.DraftID), draft)
 	if entry != nil && draft.mayPrecedeClose(txn) { // No page may answer an open in place of the leader.
@@ -193,6 +202,11 @@ func copyDraft(txn *statemachine.Txn, draft StagedDraft) error {
 }
 
 func keepOrphanedDraft(txn *statemachine.Txn, draft *StagedDraft) {
+	copyOrphanedDraft(txn, draft)
+	releaseDraftChunks(txn, draft)
+}
+
+func copyOrphanedDraft(txn *statemachine.Txn, draft *StagedDraft) {
 	request := &draft.Command.Request
 	request.File.Location.Directory, request.LacksDirectory = model.RootDirectory, true
 	// The directory that protected the file is gone, so only its owner may read the copy.
@@ -202,5 +216,4 @@ func keepOrphanedDraft(txn *statemachine.Txn, draft *StagedDraft) {
 	if err != nil {
 		panic(err) // The root cannot be removed, and the draft needs no base.
 	}
-	releaseDraftChunks(txn, draft)
 }

@@ -84,8 +84,8 @@ func (z *DraftEnd) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StagedDraft) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Command.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Command")
@@ -98,6 +98,7 @@ func (z *StagedDraft) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.WriteBounds[za0001])
 	}
 	o = msgp.AppendBool(o, z.WasUnfinished)
+	o = msgp.AppendInt64(o, z.StageTime)
 	return
 }
 
@@ -163,6 +164,14 @@ func (z *StagedDraft) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StageTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StageTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -177,6 +186,6 @@ func (z *StagedDraft) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StagedDraft) Msgsize() (s int) {
-	s = 1 + z.Command.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.WriteBounds) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + z.Command.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.WriteBounds) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Int64Size
 	return
 }

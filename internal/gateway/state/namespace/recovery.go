@@ -47,6 +47,7 @@ func RegisterRecovery(registry *statemachine.Registry) {
 	StoreAnnotations.Handle(registry, storeAnnotations)
 	ApplyAnnotation.Handle(registry, applyAnnotation)
 	StoreReportRows.Handle(registry, storeReportRows)
+	registerUndelivered(registry)
 	keytable.RegisterRecovery(registry)
 }
 
@@ -195,9 +196,4 @@ const AnnotatingRowName = "annotating"
 // AwaitsAnnotations reports whether the shard has the row AnnotatingRowName.
 func AwaitsAnnotations(reader kv.Reader) bool {
 	return reader.Get(append(kv.MakeKey(tableReportRow), AnnotatingRowName...)) != nil
-}
-
-// HasRecoveryState reports whether a recovery has annotations left to apply, or a report to print.
-func HasRecoveryState(reader kv.Reader) bool {
-	return len(ListReportRows(reader, "", 1)) > 0 || len(ListAnnotations(reader)) > 0
 }

@@ -50,6 +50,8 @@ type SurvivingEntry struct {
 	HasOtherNames bool
 	Sync          EntrySync
 	Predecessors  []Predecessor
+	// DirectoryStat is nil unless the entry is a directory whose attributes are known.
+	DirectoryStat *model.Stat
 }
 
 // Departure says that a program has taken an inode from a name on the shard.

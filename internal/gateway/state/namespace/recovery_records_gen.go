@@ -662,8 +662,8 @@ func (z *ReportRows) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SurvivingEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -687,6 +687,15 @@ func (z *SurvivingEntry) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Predecessors[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Predecessors", za0001)
+			return
+		}
+	}
+	if z.DirectoryStat == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.DirectoryStat.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DirectoryStat")
 			return
 		}
 	}
@@ -771,6 +780,25 @@ func (z *SurvivingEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.DirectoryStat = nil
+		} else {
+			if z.DirectoryStat == nil {
+				z.DirectoryStat = new(model.Stat)
+			}
+			bts, err = z.DirectoryStat.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DirectoryStat")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -788,6 +816,11 @@ func (z *SurvivingEntry) Msgsize() (s int) {
 	s = 1 + z.File.Msgsize() + msgp.Uint64Size + z.Revision.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Sync.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Predecessors {
 		s += z.Predecessors[za0001].Msgsize()
+	}
+	if z.DirectoryStat == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.DirectoryStat.Msgsize()
 	}
 	return
 }

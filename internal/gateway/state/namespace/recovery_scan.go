@@ -1,10 +1,12 @@
 package namespace
 
 import (
+	"math"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
@@ -49,6 +51,10 @@ func ScanDirectories(reader kv.Reader, start []byte) *Remainder {
 func ScanFiles(reader kv.Reader, start []byte, selected []model.InodeID) *Remainder {
 	remainder := &Remainder{}
 	var directory *Directory
+	suspensionTime := int64(math.MaxInt64)
+	if suspension := statemachine.GetSuspension(reader); suspension != nil && suspension.StartTime != 0 {
+		suspensionTime = suspension.StartTime
+	}
 	remainder.scanRange(reader, start, tableEntry, func(key, value []byte) {
 		entry := DecodeEntry(parseLocationKey(key), value)
 		if !entry.IsVisible() {
@@ -60,7 +66,9 @@ func ScanFiles(reader kv.Reader, start []byte, selected []model.InodeID) *Remain
 		if directory == nil { // It was in a lost page, so the entry has not changed since its own eviction.
 			return
 		}
-		remainder.LastChangeTime = max(remainder.LastChangeTime, entry.Stat.ChangeTime)
+		if entry.Stat.ChangeTime < suspensionTime { // A later change is that of the recovery itself.
+			remainder.LastChangeTime = max(remainder.LastChangeTime, entry.Stat.ChangeTime)
+		}
 		if annotation := entry.MakeAnnotation(""); annotation.hasContent() {
 			remainder.Annotated = append(remainder.Annotated, entry.location)
 		}
@@ -93,6 +101,9 @@ func (r *Remainder) addEntry(entry *Entry) {
 		File: entry.GetRef(), Change: entry.Change, Revision: entry.Stat.Revision, RenameCount: entry.RenameCount,
 		HasOtherNames: entry.Stat.ExtraLinkCount > 0, Sync: entry.Sync, Predecessors: entry.Predecessors,
 	})
+	if entry.IsDirectory() && entry.IsVisible() && !entry.NeedsMetadata {
+		r.Entries[len(r.Entries)-1].DirectoryStat = &entry.Stat
+	}
 }
 
 // AwaitsMarker reports whether id is an empty implicit directory that its empty check would give a marker. If that
