@@ -16,7 +16,7 @@ import (
 // maxRootAttemptCount bounds the walks to the root that meet a directory which has just vanished.
 const maxRootAttemptCount = 16
 
-// Root returns the directory that c serves.
+// Root returns the directory that c serves. With a Config.Claim it is zero if that has been absent since c connected.
 func (c *Client) Root() model.FileRef { return *c.root.Load() }
 
 // GetInitialRootStat returns the attributes that Root had when c connected.
@@ -37,6 +37,10 @@ func (c *Client) findRoot() (err error) {
 	}
 	c.subdirectory = strings.Join(names, "/")
 	_, c.initialRootStat, err = c.ResolveRoot(c.NewCallContext(), false)
+	if IsGone(err) && c.config.Claim != nil { // The host can have mounted the prefix before its last key was deleted.
+		c.root.Store(&model.FileRef{})
+		return nil
+	}
 	return err
 }
 
@@ -67,7 +71,7 @@ func (c *Client) walkToRoot(ctx context.Context, creates bool) (model.Location, 
 			return model.Location{}, model.Stat{}, err
 		}
 	}
-	if previous := c.root.Load(); previous != nil {
+	if previous := c.root.Load(); previous != nil && previous.Inode != 0 {
 		c.DropDirectory(*previous)
 	}
 	root := model.RootRef

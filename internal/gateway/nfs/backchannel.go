@@ -16,6 +16,8 @@ import (
 const (
 	callbackVersion = 1
 	callbackTimeout = 5 * time.Second
+	// Beyond maxMissedNotificationCount, a host repeats its lock requests by itself, after 30 s.
+	maxMissedNotificationCount = 1024
 )
 
 // backchannel carries the calls of the server to a client, one at a time.
@@ -58,13 +60,39 @@ func (c *client) findCallbackSession() *protocolSession {
 	return nil
 }
 
-// notifyLock tells the client to repeat the request of owner for a lock on the file of handle. A client that misses
-// this repeats it later by itself.
+// lockNotification names a blocked lock request.
+type lockNotification struct {
+	handle fileHandle
+	owner  string
+}
+
+// notifyLock tells the client to repeat the request of owner for a lock on the file of handle.
 func (c *client) notifyLock(handle fileHandle, owner string) {
 	notification := nfsv4.CbNotifyLock4args{
 		CnlaFh: handle.encode(nil, c.clusterID), CnlaLockOwner: nfsv4.StateOwner4{Clientid: c.id, Owner: []byte(owner)},
 	}
-	c.sendCallback(&nfsv4.NfsCbArgop4_OP_CB_NOTIFY_LOCK{OpcbnotifyLock: notification})
+	if c.sendCallback(&nfsv4.NfsCbArgop4_OP_CB_NOTIFY_LOCK{OpcbnotifyLock: notification}) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.missedNotifications == nil {
+		c.missedNotifications = map[lockNotification]struct{}{}
+	}
+	if len(c.missedNotifications) < maxMissedNotificationCount {
+		c.missedNotifications[lockNotification{handle, owner}] = struct{}{}
+	}
+}
+
+// repeatNotifications follows the binding of a new backchannel.
+func (c *client) repeatNotifications() {
+	c.mutex.Lock()
+	missed := c.missedNotifications
+	c.missedNotifications = nil
+	c.mutex.Unlock()
+	for notification := range missed {
+		c.notifyLock(notification.handle, notification.owner)
+	}
 }
 
 // sendCallback sends operations after a CB_SEQUENCE, and reports whether the client has answered in any way.

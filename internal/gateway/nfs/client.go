@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"regexp"
@@ -22,7 +23,8 @@ import (
 
 const (
 	maxClientCount = 4096
-	// serverName is the owner and the scope of every gateway, since they serve the same files under the same handles.
+	// serverName is the scope of every gateway. Linux gives up its locks if the scope changes, so only the owner has the
+	// id of the cluster.
 	serverName = "duplexfs"
 	// requestFlags has the flags that the request of EXCHANGE_ID may have.
 	requestFlags = nfsv4.EXCHGID4_FLAG_SUPP_MOVED_REFER | nfsv4.EXCHGID4_FLAG_SUPP_MOVED_MIGR |
@@ -76,11 +78,15 @@ type client struct {
 	openers     *boundedMap[openerKey, user]
 	// replacements maps the id of a directory to its *replacement.
 	replacements sync.Map
+	// interruptedCreations maps the id of a file to its session.Remains: see interrupted_calls.go.
+	interruptedCreations sync.Map
 	// longNames has the names that do not fit their file handles.
 	longNames *boundedMap[fileHandle, string]
 
 	// redirects has keys with only a location, and keys with only an inode. Additions require mutex.
 	redirects *boundedMap[model.FileRef, *redirect]
+	// missedNotifications has the lock notifications that the host has not answered. mutex guards it.
+	missedNotifications map[lockNotification]struct{}
 	// changeCount numbers the drafts, and failureCount counts their failed publications.
 	changeCount, failureCount atomic.Uint64
 
@@ -152,6 +158,14 @@ func (c *compound) exchangeID(arguments *nfsv4.ExchangeId4args) error {
 	if arguments.EiaStateProtect.GetSpaHow() != nfsv4.SP4_NONE { // The other kinds need Kerberos.
 		return statusError(nfsv4.NFS4ERR_ENCR_ALG_UNSUPP)
 	}
+	ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
+	defer cancel()
+	clusterID, err := c.server.AwaitClusterID(ctx)
+	if err != nil {
+		return errDelay
+	}
+	// A host sends all requests for one owner over its first connection, so clusters need different ones.
+	serverOwner := nfsv4.ServerOwner4{SoMajorId: fmt.Appendf(nil, "%s-%016x", serverName, clusterID)}
 	found, isConfirmed, err := c.registerClient(arguments)
 	if err != nil {
 		return err
@@ -161,7 +175,7 @@ func (c *compound) exchangeID(arguments *nfsv4.ExchangeId4args) error {
 	results := &nfsv4.ExchangeId4resok{
 		EirClientid: found.id, EirSequenceid: found.creationSequence + 1, EirFlags: nfsv4.EXCHGID4_FLAG_USE_NON_PNFS,
 		EirStateProtect: &nfsv4.StateProtect4R_SP4_NONE{},
-		EirServerOwner:  nfsv4.ServerOwner4{SoMajorId: []byte(serverName)}, EirServerScope: []byte(serverName),
+		EirServerOwner:  serverOwner, EirServerScope: []byte(serverName),
 	}
 	if isConfirmed {
 		results.EirFlags |= nfsv4.EXCHGID4_FLAG_CONFIRMED_R

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"log/slog"
+	"runtime/debug"
 	"unicode/utf8"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -96,13 +98,7 @@ func (c *compound) runOperation() nfsv4.Nfsstat4 {
 	}
 	c.reply.AppendUint32(uint32(number), 0)
 	start := len(c.reply.Bytes)
-	err := c.checkPosition(number)
-	if err == nil {
-		err = c.decodeAndRun(number)
-	}
-	if err == nil {
-		err = cmp.Or(c.checkStoredView(), c.checkReplySize(0))
-	}
+	err := c.executeOperation(number)
 	result := c.convertError(err)
 	countOperation(number, result)
 	if err == nil {
@@ -116,6 +112,26 @@ func (c *compound) runOperation() nfsv4.Nfsstat4 {
 		c.reply.AppendUint32(0)
 	}
 	return result
+}
+
+// executeOperation turns a panic into a failure of the request, which its slot stores like any other reply. Otherwise
+// the retransmissions of one request would end every gateway.
+func (c *compound) executeOperation(number nfsv4.NfsOpnum4) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("an NFS operation panicked", "client", c.conn.address.String(),
+				"operation", nfsv4.NfsOpnum4_name[number], "cause", cause, "stack", string(debug.Stack()))
+			c.failureResults, err = nil, statusError(nfsv4.NFS4ERR_SERVERFAULT)
+		}
+	}()
+	err = c.checkPosition(number)
+	if err == nil {
+		err = c.decodeAndRun(number)
+	}
+	if err != nil {
+		return err
+	}
+	return cmp.Or(c.checkStoredView(), c.checkReplySize(0))
 }
 
 // checkPosition fails unless the operation with number may have the current index.

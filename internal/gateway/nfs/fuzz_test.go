@@ -59,6 +59,7 @@ func FuzzRequest(f *testing.F) {
 func newProgramWithSession(ctx context.Context) *oncrpc.Program {
 	s := &Server{Gateway: Gateway{Router: membership.NewRouter(nil, nil, nil)},
 		sessions: map[sessionID]*protocolSession{}}
+	s.AwaitClusterID = func(context.Context) (uint64, error) { return 1, nil }
 	conn := &connection{Conn: oncrpc.NewConn(nil), export: &export{}}
 	owner := &client{server: s, export: conn.export, openTable: newOpenTable()}
 	owner.takeover.Store(&takeover{})

@@ -1,6 +1,9 @@
 package nfs
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 	"github.com/cespare/xxhash/v2"
 
@@ -9,11 +12,18 @@ import (
 	"duplexfs.dev/duplexfs/internal/client/remote"
 )
 
-// A listing is sorted by name, and a cookie is the hash of a name. So it stays valid while the directory changes, and
-// on any gateway. One that the server does not remember costs a scan, and needs its entry to exist still.
+// A cookie is the hash of a name. A directory of up to maxHashOrderCount entries is listed in the order of its cookies,
+// so any gateway continues from any cookie, whether or not its entry still exists. Each request reads the whole
+// directory for that.
+//
+// A larger directory is listed by name. One of its cookies that the server does not remember costs a scan, and needs
+// its entry to exist still.
 
 const (
-	maxCookieCount = 1 << 18
+	maxCookieCount    = 1 << 18
+	maxHashOrderCount = 1 << 16
+	// hashOrderFlag marks the cookies of a listing in their own order.
+	hashOrderFlag = 1 << 62
 	// firstCookie follows the values that the protocol reserves.
 	firstCookie = 3
 	// minEntryBytes is about the size of an entry with a short name and the attributes that a client needs for readdir.
@@ -31,8 +41,16 @@ type cookieKey struct {
 	cookie    uint64
 }
 
-// makeCookie returns a value that is positive as an off_t.
-func makeCookie(name string) uint64 { return firstCookie + xxhash.Sum64String(name)>>2 }
+// listedEntry is an entry with the cookie after which the listing continues.
+type listedEntry struct {
+	*protocol.DirectoryEntry
+	cookie uint64
+}
+
+// makeCookie returns the cookie of name in a listing by name. It is below hashOrderFlag.
+func makeCookie(name string) uint64 {
+	return min(firstCookie+xxhash.Sum64String(name)>>2, hashOrderFlag-1)
+}
 
 // scanDirectory calls visit with each entry whose name sorts after start, until that returns false.
 func (c *client) scanDirectory(directory model.InodeID, start string, visit func(*protocol.DirectoryEntry) bool) error {
@@ -72,9 +90,68 @@ func (c *client) findCookieName(directory model.InodeID, cookie uint64) (string,
 		return !isKnown
 	})
 	if err == nil && !isKnown {
-		err = statusError(nfsv4.NFS4ERR_BAD_COOKIE)
+		err = errIO // Linux reports NFS4ERR_BAD_COOKIE as the end of the directory.
 	}
 	return name, err
+}
+
+// listByHash returns the first entries of directory whose cookies exceed cookie, in that order. isComplete is false if
+// there are over maxHashOrderCount. With cookie 0 the entries are then arbitrary.
+func (c *client) listByHash(
+	directory model.InodeID, cookie uint64,
+) (entries []listedEntry, isComplete bool, err error) {
+	isComplete = true
+	sortEntries := func() {
+		slices.SortFunc(entries, func(a, b listedEntry) int { return cmp.Compare(a.cookie, b.cookie) })
+		isComplete = isComplete && len(entries) <= maxHashOrderCount
+		entries = entries[:min(len(entries), maxHashOrderCount)]
+	}
+	err = c.scanDirectory(directory, "", func(entry *protocol.DirectoryEntry) bool {
+		if entryCookie := makeCookie(entry.Name) | hashOrderFlag; entryCookie > cookie {
+			entries = append(entries, listedEntry{new(*entry), entryCookie})
+		}
+		if len(entries) == 2*maxHashOrderCount { // The directory has grown during the listing.
+			sortEntries()
+		}
+		return cookie != 0 || len(entries) <= maxHashOrderCount
+	})
+	sortEntries()
+	return entries, isComplete, err
+}
+
+// scanListing calls visit with each entry of directory that follows cookie, until that returns false. pageLimit is the
+// number of entries that visit is expected to take.
+func (c *client) scanListing(
+	directory model.InodeID, cookie uint64, pageLimit uint32, visit func(listedEntry) bool,
+) error {
+	for cookie == 0 || cookie&hashOrderFlag != 0 {
+		entries, isComplete, err := c.listByHash(directory, cookie)
+		if err != nil {
+			return err
+		}
+		if cookie == 0 && !isComplete {
+			break
+		}
+		for _, entry := range entries {
+			if !visit(entry) {
+				return nil
+			}
+			cookie = entry.cookie
+		}
+		if isComplete {
+			return nil
+		}
+	}
+	lastName, err := c.findCookieName(directory, cookie)
+	if err != nil {
+		return err
+	}
+	request := &protocol.ReadDirectoryRequest{Directory: directory, After: lastName, Limit: pageLimit}
+	return c.scanPages(request, func(entry *protocol.DirectoryEntry) bool {
+		listed := listedEntry{entry, makeCookie(entry.Name)}
+		c.server.cookieNames.setValue(cookieKey{directory, listed.cookie}, entry.Name)
+		return visit(listed)
+	})
 }
 
 func (c *compound) readDirectory(arguments *nfsv4.Readdir4args) error {
@@ -98,25 +175,19 @@ func (c *compound) readDirectory(arguments *nfsv4.Readdir4args) error {
 	}
 	c.awaitReplacement(c.current.stat.Inode, "")
 	c.call.ReserveReply(len(c.reply.Bytes) + int(min(arguments.Maxcount, maxTransferBytes)))
-	request := &protocol.ReadDirectoryRequest{
-		Directory: c.current.stat.Inode, Limit: min(1+arguments.Maxcount/minEntryBytes, maxListedCount),
-	}
-	request.After, err = c.client.findCookieName(request.Directory, arguments.Cookie)
-	if err != nil {
-		return err
-	}
-	return c.appendEntries(request, requested, int(arguments.Maxcount))
+	return c.appendEntries(arguments.Cookie, requested, int(arguments.Maxcount))
 }
 
-// appendEntries appends a listing of at most maxBytes.
-func (c *compound) appendEntries(request *protocol.ReadDirectoryRequest, requested bitmap, maxBytes int) error {
+// appendEntries appends at most maxBytes of the listing of the current directory, from after cookie.
+func (c *compound) appendEntries(cookie uint64, requested bitmap, maxBytes int) error {
 	limit := min(len(c.reply.Bytes)+maxBytes, int(c.session.limits.CaMaxresponsesize)) - listingEndBytes
 	c.reply.AppendUint64(0) // Cookies need no verifier.
 	start, isFull := len(c.reply.Bytes), len(c.reply.Bytes) > limit
 	var entryErr error
-	err := c.client.scanPages(request, func(entry *protocol.DirectoryEntry) bool {
+	directory, pageLimit := c.current.stat.Inode, uint32(min(1+maxBytes/minEntryBytes, maxListedCount))
+	err := c.client.scanListing(directory, cookie, pageLimit, func(entry listedEntry) bool {
 		entryStart := len(c.reply.Bytes)
-		entryErr = c.appendEntry(request.Directory, entry, requested)
+		entryErr = c.appendEntry(directory, entry, requested)
 		if len(c.reply.Bytes) > limit {
 			c.reply.Bytes, isFull = c.reply.Bytes[:entryStart], true
 		}
@@ -136,7 +207,7 @@ func (c *compound) appendEntries(request *protocol.ReadDirectoryRequest, request
 }
 
 // appendEntry omits an entry that has been removed since it was listed.
-func (c *compound) appendEntry(directory model.InodeID, entry *protocol.DirectoryEntry, requested bitmap) error {
+func (c *compound) appendEntry(directory model.InodeID, entry listedEntry, requested bitmap) error {
 	listed := object{handle: fileHandle{inode: entry.Inode}, stat: &model.Stat{Kind: entry.Kind}}
 	if !requested.isSubsetOf(entryAttributes) {
 		location := model.Location{Directory: directory, Name: entry.Name}
@@ -152,10 +223,8 @@ func (c *compound) appendEntry(directory model.InodeID, entry *protocol.Director
 			requested = requested.intersect(entryAttributes)
 		}
 	}
-	cookie := makeCookie(entry.Name)
-	c.server.cookieNames.setValue(cookieKey{directory, cookie}, entry.Name)
 	c.reply.AppendBool(true)
-	c.reply.AppendUint64(cookie)
+	c.reply.AppendUint64(entry.cookie)
 	c.reply.AppendString(entry.Name)
 	c.appendAttributes(c.reply, &listed, requested)
 	return nil

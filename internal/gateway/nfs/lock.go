@@ -169,6 +169,7 @@ func (c *compound) findLocker(locker nfsv4.Locker4) (*lockState, error) {
 		return nil, err
 	}
 	added := &lockState{owner: string(arguments.LockOwner.Owner)}
+	c.finishInterruption(makeLockKey(c.client.hostName, c.current.handle.inode, makeOwnerID(added.owner)))
 	added.state = c.client.addState(&state{open: open, lock: added})
 	open.locks = append(open.locks, added)
 	return added, nil

@@ -145,6 +145,7 @@ func (c *openCall) openName(name string) error {
 	c.results.Cinfo.Before = getChangeAttribute(c.current.stat)
 	c.results.Cinfo.After = c.results.Cinfo.Before
 	if c.creation != nil {
+		c.finishInterruption(makeOpenKey(c.client.hostName, name))
 		err = c.acceptRepeatedCreation(location)
 	}
 	if err != nil {
@@ -183,6 +184,8 @@ func (c *openCall) openExisting(location model.Location) error {
 		return err
 	case c.isExclusive:
 		return statusError(nfsv4.NFS4ERR_EXIST)
+	case isEndpoint(entry.Stat.Kind): // Linux then looks the name up. It reports NFS4ERR_WRONG_TYPE as EIO.
+		return statusError(nfsv4.NFS4ERR_SYMLINK)
 	case entry.Stat.Kind != model.KindFile:
 		return checkRegularKind(entry.Stat.Kind)
 	case c.truncates():
@@ -205,6 +208,12 @@ func (c *openCall) openExisting(location model.Location) error {
 }
 
 func (c *openCall) openEntry(location model.Location, entry *session.Entry) (*session.File, error) {
+	if entry.Stat.Revision == 0 {
+		resumed, err := c.resumeCreation(entry.Stat.Inode)
+		if resumed != nil || isTimeout(err) {
+			return resumed, err
+		}
+	}
 	options := c.makeOpenOptions()
 	options.Entry = entry
 	if entry.HasExtents && !c.mode.hasWrite() {

@@ -29,6 +29,8 @@ const (
 type presence struct {
 	silence      time.Duration
 	requestCount int
+	// conn has carried the last request, or is nil. While the server does not read it, the client is not silent.
+	conn *connection
 	// isEndingLease is set from the end of the permitted silence until the lease has ended.
 	isEndingLease bool
 	// returned is nil while the client may have a lease. It is closed when it may again.
@@ -92,7 +94,7 @@ func (c *client) countSilence() (isKept bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p := &c.presence
-	if p.requestCount == 0 {
+	if p.requestCount == 0 && (p.conn == nil || !p.conn.IsAwaitingBudget()) {
 		p.silence += presenceTick
 	}
 	switch limit := c.server.getSilenceLimit(); {

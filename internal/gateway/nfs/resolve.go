@@ -61,9 +61,15 @@ func (c *client) makeHandle(location model.Location, stat *model.Stat) fileHandl
 		handle.location.Name, handle.isNameCut = location.Name[:maxHandleNameBytes], true
 		c.longNames.setValue(handle, location.Name)
 	}
-	handle.revision, handle.incarnation = stat.Revision, c.getIncarnation()
+	if !isEndpoint(stat.Kind) {
+		handle.revision, handle.incarnation = stat.Revision, c.getIncarnation()
+	}
 	return handle
 }
+
+// isEndpoint reports whether kind is that of a FIFO or a socket. Linux finds their peers by the handle, which must
+// therefore outlast the lease.
+func isEndpoint(kind model.Kind) bool { return kind == model.KindFIFO || kind == model.KindSocket }
 
 // isExtendedBy reports whether the content of stat starts with all the bytes of the revision of h.
 func (h *fileHandle) isExtendedBy(stat *model.Stat) bool {
@@ -105,7 +111,7 @@ func (c *client) resolveDirectory(id model.InodeID) (object, error) {
 	known, isKnown := c.directories.findValue(id)
 	if isRoot {
 		root := c.remote.Root()
-		id, known.location, isKnown = root.Inode, root.Location, true
+		id, known.location, isKnown = root.Inode, root.Location, root.Inode != 0
 	}
 	if isKnown {
 		entry, err := c.core.LookupName(known.location, remote.LookupOptions{})
@@ -143,7 +149,7 @@ func (c *client) resolveFile(handle fileHandle) (object, error) {
 	}
 	resolved, err := c.findNewest(handle)
 	// The client can still have such a handle open, and would take the size of another content for the end of its own.
-	isLost := v != nil || err == nil && handle.incarnation != c.getIncarnation() &&
+	isLost := v != nil || err == nil && !isEndpoint(handle.kind) && handle.incarnation != c.getIncarnation() &&
 		!handle.isExtendedBy(resolved.stat)
 	if isLost {
 		return object{}, errStale

@@ -104,42 +104,53 @@ func listChangedNames(operation nfsv4.NfsArgop4) (names string, isNameChange boo
 // recordRefusedCall is step 2. If it fails, the host must retransmit the call again.
 func (c *compound) recordRefusedCall() error {
 	s := c.server
-	key, isNameChange := c.identifyNameChange()
-	if !isNameChange {
-		return nil
+	keys := c.identifyAcquisitions()
+	if key, isNameChange := c.identifyNameChange(); isNameChange {
+		keys = append(keys, key)
 	}
-	if s.Router.ShardCount() == 0 {
+	if len(keys) > 0 && s.Router.ShardCount() == 0 {
 		return errDelay
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
 	defer cancel()
-	attempt := &namespace.CallAttempt{Host: key.host, Digest: key.digest, CallID: c.callID}
-	_, err := namespace.RecordRefusal.Call(ctx, s.Shards, s.getRefusalShard(key.host), attempt)
-	if err != nil {
-		return errDelay
+	for _, key := range keys {
+		attempt := &namespace.CallAttempt{Host: key.host, Digest: key.digest, CallID: c.callID}
+		_, err := namespace.RecordRefusal.Call(ctx, s.Shards, s.getRefusalShard(key.host), attempt)
+		if err != nil {
+			return errDelay
+		}
+		s.expectRepetition(key)
 	}
-	s.expectRepetition(key)
 	return nil
 }
 
-// findAppliedCall is step 3. It returns the inode that an earlier attempt of c has created, linked, moved or removed.
-func (c *compound) findAppliedCall() (inode model.InodeID, hasApplied bool, err error) {
+// takeRefusedCall returns the call ids of the refused attempts with key. Only one request gets them.
+func (c *compound) takeRefusedCall(key refusedCallKey) (callIDs []uint64, err error) {
 	s := c.server
-	if int64(clock.Now()) >= s.lastRefusalDeadline.Load() {
-		return 0, false, nil
-	}
-	key, _ := c.identifyNameChange()
 	_, isExpected := s.refusedCalls.takeValue(key)
 	if !isExpected {
-		return 0, false, nil
+		return nil, nil
 	}
 	attempt := &namespace.CallAttempt{Host: key.host, Digest: key.digest, CallID: c.callID}
 	refused, err := namespace.RecordRepetition.Call(c.client.remote.NewCallContext(), s.Shards,
 		s.getRefusalShard(key.host), attempt)
 	if err != nil {
+		return nil, err
+	}
+	return refused.CallIDs, nil
+}
+
+// findAppliedCall is step 3. It returns the inode that an earlier attempt of c has created, linked, moved or removed.
+func (c *compound) findAppliedCall() (inode model.InodeID, hasApplied bool, err error) {
+	if int64(clock.Now()) >= c.server.lastRefusalDeadline.Load() {
+		return 0, false, nil
+	}
+	key, _ := c.identifyNameChange()
+	callIDs, err := c.takeRefusedCall(key)
+	if err != nil {
 		return 0, false, err
 	}
-	for _, callID := range refused.CallIDs {
+	for _, callID := range callIDs {
 		applied, hasApplied := c.client.appliedCalls[callID]
 		if hasApplied {
 			repetitionCounter.Inc()

@@ -235,6 +235,9 @@ func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) 
 		return err
 	}
 	inventory, err := fetchTakeover(core.Remote(), router.ShardCount(), hasContinued)
+	if err == nil && !hasContinued && core.Remote().Root().Inode == 0 {
+		err = fmt.Errorf("prefix %q of the export: %w", c.export.prefix, remote.ErrNotFound)
+	}
 	if err == nil && inventory.lease.Name().AdoptionCount > 0 {
 		ctx := core.Remote().NewCallContext()
 		err = cmp.Or(s.loadRefusedCalls(ctx, c.hostName), c.adoptReservations(ctx, inventory))

@@ -43,6 +43,8 @@ type slot struct {
 	// digest identifies the request.
 	digest    uint64
 	isRunning bool
+	// done is nil unless a retransmission waits for the running request.
+	done chan struct{}
 	// reply answers a repetition. It is empty before the first request.
 	reply []byte
 }
@@ -176,6 +178,7 @@ func (c *compound) bindConnection(arguments *nfsv4.BindConnToSession4args) error
 	}
 	if direction != nfsv4.CDFS4_FORE {
 		found.backchannel.setConnection(c.conn)
+		go found.client.repeatNotifications() // The end of the core also ends the callbacks.
 	}
 	return c.appendResults(&nfsv4.BindConnToSession4resok{BctsrSessid: found.id, BctsrDir: direction})
 }
@@ -198,10 +201,11 @@ func (c *compound) beginRequest(arguments *nfsv4.Sequence4args) error {
 	digest := xxhash.Sum64(remaining[:min(len(remaining), comparedRequestBytes)]) + uint64(c.user.uid)
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
+	for arguments.SaSequenceid == used.sequence && used.isRunning {
+		owner.awaitRequest(used)
+	}
 	isRepetition := arguments.SaSequenceid == used.sequence
 	switch {
-	case isRepetition && used.isRunning:
-		return errDelay
 	case isRepetition && len(used.reply) > 0 && digest != used.digest:
 		return statusError(nfsv4.NFS4ERR_SEQ_FALSE_RETRY)
 	case isRepetition && len(used.reply) > 0:
@@ -215,6 +219,7 @@ func (c *compound) beginRequest(arguments *nfsv4.Sequence4args) error {
 	used.sequence, used.digest, used.isRunning = arguments.SaSequenceid, digest, true
 	c.client, c.session, c.slot, c.mustCache = owner, found, used, arguments.SaCachethis
 	owner.presence.recordRequest(1)
+	owner.presence.conn = c.conn
 	// No flag reports expired locks. Linux would send a new OPEN for every open, and give up those of outdated views
 	// without a CLOSE. It learns of the expiry when it uses the stateid of the lock.
 	var flags uint32
@@ -227,13 +232,28 @@ func (c *compound) beginRequest(arguments *nfsv4.Sequence4args) error {
 	return nil
 }
 
+// awaitRequest releases c.mutex until the request of running has ended. After NFS4ERR_DELAY, Linux would stop all calls
+// and renewals of the host for 15 s.
+func (c *client) awaitRequest(running *slot) {
+	if running.done == nil {
+		running.done = make(chan struct{})
+	}
+	done := running.done
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	<-done
+}
+
 // finishRequest frees the slot, and stores reply, whose count of results is at countOffset. If it is too large, which
 // only a request without a change can be, it stores the refusal of a repetition.
 func (c *compound) finishRequest(reply []byte, countOffset int) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	c.client.presence.recordRequest(-1)
-	c.slot.isRunning = false
+	if c.slot.done != nil {
+		close(c.slot.done)
+	}
+	c.slot.isRunning, c.slot.done = false, nil
 	if len(reply) <= maxCachedReplyBytes {
 		c.slot.reply = append(c.slot.reply[:0], reply...)
 		return

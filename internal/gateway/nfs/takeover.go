@@ -173,11 +173,19 @@ func (t *takeover) listUnreclaimed() (closed, abandoned []session.Remains) {
 func (c *compound) finishTakeover(t *takeover) (err error) {
 	closed, abandoned := t.listUnreclaimed()
 	for _, remains := range closed {
-		publishErr := c.publishRemains(remains)
+		var publishErr error
+		switch key := makeOpenKey(c.client.hostName, remains.GetFileRef().Location.Name); {
+		case !isLeftByOpen(remains) || !c.wasInterrupted(key):
+			publishErr = c.publishRemains(remains)
+		case remains.Draft == nil:
+			c.client.keepCreation(remains)
+		default:
+			abandoned = append(abandoned, remains)
+		}
 		if publishErr != nil && !isTimeout(publishErr) {
 			abandoned = append(abandoned, remains)
 		}
-		err = cmp.Or(err, publishErr)
+		err = preferTimeout(err, publishErr)
 	}
 	for _, remains := range abandoned {
 		request := &protocol.SaveRequest{File: remains.GetFileRef(), Abandon: true}
@@ -187,14 +195,22 @@ func (c *compound) finishTakeover(t *takeover) (err error) {
 		transport := c.client.remote
 		_, abandonErr := remote.Mutate(transport.NewCallContext(), transport, t.lease, mountrpc.Save, request,
 			&request.ID)
-		err = cmp.Or(err, abandonErr)
+		err = preferTimeout(err, abandonErr)
 	}
-	unlocks, unlockedFiles := c.client.listUnreclaimedLocks(t)
-	err = cmp.Or(err, c.publishRestoredViews(unlockedFiles))
+	unlocks, unlockedFiles := c.listUnreclaimedLocks(t)
+	err = preferTimeout(err, c.publishRestoredViews(unlockedFiles))
 	for _, request := range unlocks {
-		err = cmp.Or(c.client.remote.LowerLock(c.client.remote.NewCallContext(), t.lease, request), err)
+		err = preferTimeout(err, c.client.remote.LowerLock(c.client.remote.NewCallContext(), t.lease, request))
 	}
-	return cmp.Or(err, c.client.replaceReservations(t.reservations))
+	return preferTimeout(err, c.client.replaceReservations(t.reservations))
+}
+
+// preferTimeout is cmp.Or, except that no refusal hides a timeout, after which the lease must end.
+func preferTimeout(first, second error) error {
+	if isTimeout(second) {
+		return second
+	}
+	return cmp.Or(first, second)
 }
 
 func (c *compound) publishRemains(remains session.Remains) error {
@@ -212,7 +228,7 @@ func (c *compound) publishRestoredViews(unlockedFiles []model.InodeID) (err erro
 	for _, v := range c.client.listAllViews() {
 		file := c.client.lockFile(v.handle.inode)
 		if v.draft.sequence == restoredSequence && (!v.getMode().hasWrite() || v.followsUnlock(unlockedFiles)) {
-			err = cmp.Or(c.publishOpenView(v), err)
+			err = preferTimeout(err, c.publishOpenView(v))
 		}
 		c.client.unlockFile(file)
 	}
@@ -231,20 +247,21 @@ func (v *view) followsUnlock(unlockedFiles []model.InodeID) bool {
 
 // listUnreclaimedLocks returns the unlocks for the ranges of the inventory that no lock state has, and the files on
 // which the host has ended an exclusive lock.
-func (c *client) listUnreclaimedLocks(t *takeover) (unlocks []*protocol.LockRequest, unlockedFiles []model.InodeID) {
+func (c *compound) listUnreclaimedLocks(t *takeover) (unlocks []*protocol.LockRequest, unlockedFiles []model.InodeID) {
 	for inode, inventory := range t.locks {
-		file := c.lockFile(inode)
+		file := c.client.lockFile(inode)
 		for _, held := range inventory {
 			for _, unclaimed := range file.subtractLocks(held.Lock) {
 				lock := model.Lock{Owner: held.Lock.Owner, Flock: held.Lock.Flock, Start: unclaimed.Start,
 					End: unclaimed.End}
 				unlocks = append(unlocks, &protocol.LockRequest{File: held.File, Lock: lock})
-				if held.Lock.Mode == model.LockExclusive && !t.isRefused(inode) {
+				isUnlock := !t.isRefused(inode) && !c.wasInterrupted(makeLockKey(c.client.hostName, inode, lock.Owner))
+				if held.Lock.Mode == model.LockExclusive && isUnlock {
 					unlockedFiles = append(unlockedFiles, inode)
 				}
 			}
 		}
-		c.unlockFile(file)
+		c.client.unlockFile(file)
 	}
 	return unlocks, unlockedFiles
 }

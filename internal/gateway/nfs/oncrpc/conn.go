@@ -47,6 +47,8 @@ type Conn struct {
 	// callCount is the number of received calls whose replies have not been sent.
 	callCount atomic.Int32
 	running   runningCalls
+	// isAwaitingBudget is set while a call has arrived that the Budget does not admit yet.
+	isAwaitingBudget atomic.Bool
 	// replies maps the id of each call in progress to a channel with room for its reply.
 	replies sync.Map
 }
@@ -65,6 +67,9 @@ func (c *Conn) IsClosed() bool {
 		return false
 	}
 }
+
+// IsAwaitingBudget reports whether the calls of the peer wait in the socket, because others have exhausted the Budget.
+func (c *Conn) IsAwaitingBudget() bool { return c.isAwaitingBudget.Load() }
 
 // Serve answers calls until a read fails. It then lets the running handlers reply, closes the socket and returns the
 // cause.
@@ -153,7 +158,9 @@ func (c *Conn) readChargedRecord(reader *bufio.Reader, budget *Budget) (received
 	if header := binary.BigEndian.Uint32(mark); header&lastFragmentFlag != 0 {
 		recordBytes = int(header &^ lastFragmentFlag)
 	}
+	c.isAwaitingBudget.Store(true)
 	received.charge = budget.chargeCall(recordBytes, c.callCount.Load() < freeCallCount)
+	c.isAwaitingBudget.Store(false)
 	if budget != nil && reader.Buffered() < markBytes+recordBytes {
 		defer time.AfterFunc(recordTimeout, func() { c.socket.Close() }).Stop()
 	}
