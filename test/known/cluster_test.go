@@ -2,7 +2,6 @@ package known
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -72,21 +71,6 @@ func TestKnownBugSavedBytesAreNotEncryptedAtRest(t *testing.T) {
 	}
 	require.NoError(t, f.Cluster.Gateways[0].Restart(t.Context()))
 	devclustertest.LogViolation(t, "K27", violation) // A checkpoint can have dropped the segment.
-}
-
-func TestKnownBugOneHostTakesTheWholeExportBacklog(t *testing.T) {
-	f := e2e.FillLargeFileBacklog(t, 2)
-	result := make(chan error, 1)
-	go func() { result <- e2e.SaveLargeFile(f.Hosts[1], "other") }()
-	var violation error
-	select {
-	case violation = <-result:
-	case <-time.After(5 * time.Second):
-		violation = errors.New("the first save of another host has waited for 5 s")
-		f.Cluster.Hosts[1].Kill()
-		violation = errors.Join(violation, <-result)
-	}
-	devclustertest.LogViolation(t, "K27", violation) // On a slow machine the backlog can still have room.
 }
 
 func TestKnownBugMoveOfALargeDirectoryOutlastsTheConvergenceLimit(t *testing.T) {

@@ -139,7 +139,7 @@ func (c *call) admitMutation(ctx context.Context, m *mutation, id model.RequestI
 	switch {
 	case m.admission == admitWithExport && !c.isRepetition:
 		_, _, location := m.command.GetHeader()
-		return c.Syncer.AdmitExport(ctx, c.term.leader.Shard, location.Directory, m.fileSize)
+		return c.Syncer.AdmitExport(ctx, c.term.leader.Shard, c.identity.Name, location.Directory, m.fileSize)
 	case m.admission != admitAlways:
 		return c.Syncer.Admit(ctx, c.term.leader.Shard)
 	}

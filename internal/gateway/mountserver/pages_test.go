@@ -48,7 +48,7 @@ func (s *fakeSyncer) CheckName(ctx context.Context, _ model.Location) error {
 
 func (*fakeSyncer) RefreshPrefix(context.Context, model.InodeID) error { return nil }
 func (*fakeSyncer) Admit(context.Context, statemachine.ShardID) error  { return nil }
-func (s *fakeSyncer) AdmitExport(context.Context, statemachine.ShardID, model.InodeID, uint64) error {
+func (s *fakeSyncer) AdmitExport(context.Context, statemachine.ShardID, string, model.InodeID, uint64) error {
 	s.admissionCount.Add(1)
 	return nil
 }

@@ -88,7 +88,9 @@ type Syncer interface {
 	Admit(ctx context.Context, shard statemachine.ShardID) error
 	// AdmitExport is Admit for a change of a file of fileSize bytes in directory. It also waits while
 	// the export backlog of such files is too long.
-	AdmitExport(ctx context.Context, shard statemachine.ShardID, directory model.InodeID, fileSize uint64) error
+	AdmitExport(
+		ctx context.Context, shard statemachine.ShardID, host string, directory model.InodeID, fileSize uint64,
+	) error
 	// NeedsCheck reports whether imports are so late that a read of location must use CheckName or, if it has
 	// no name, ListDirectory with refresh.
 	NeedsCheck(location model.Location) bool

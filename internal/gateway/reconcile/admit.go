@@ -33,14 +33,14 @@ func (s *Service) Admit(ctx context.Context, shard statemachine.ShardID) error {
 
 func (s *Service) isAdmitting() bool { return s.health.HasBucketContact() && s.bucket.IsOwner() }
 
-// AdmitExport also waits while the export of a file of fileSize bytes in directory would be late.
+// AdmitExport also waits while the export of a file of fileSize bytes that host saves in directory would be late.
 func (s *Service) AdmitExport(
-	ctx context.Context, shard statemachine.ShardID, directory model.InodeID, fileSize uint64,
+	ctx context.Context, shard statemachine.ShardID, host string, directory model.InodeID, fileSize uint64,
 ) error {
 	_, pacedRate := s.workers.throttle.GetPacing()
 	if pacedRate > 0 {
 		err := s.waitAsLeader(ctx, shard, func(ctx context.Context) error {
-			return s.awaitThrottledBacklog(ctx, directory)
+			return s.awaitThrottledBacklog(ctx, host, directory)
 		})
 		if err != nil {
 			return err
@@ -49,7 +49,7 @@ func (s *Service) AdmitExport(
 	if backlog := s.workers.backlog; !backlog.HasCapacity(fileSize) {
 		startTime := clock.Now()
 		err := s.waitAsLeader(ctx, shard, func(ctx context.Context) error {
-			return backlog.AwaitCapacity(ctx, fileSize)
+			return backlog.AwaitCapacity(ctx, host, fileSize)
 		})
 		s.backlogWaits.RecordWait(clock.Now()-startTime, clock.Now())
 		if err != nil {

@@ -76,11 +76,11 @@ func (s *scheduler) recordThrottling(t *task, err error) {
 }
 
 // awaitThrottledBacklog waits while directory is below the paced prefix and the saves there would be exported late.
-func (s *Service) awaitThrottledBacklog(ctx context.Context, directory model.InodeID) error {
+func (s *Service) awaitThrottledBacklog(ctx context.Context, host string, directory model.InodeID) error {
 	pacedPrefix, _ := s.workers.throttle.GetPacing()
 	record, err := s.engine.GetCurrentDirectory(ctx, directory)
 	if err == nil && !strings.HasPrefix(record.Prefix, pacedPrefix) {
 		return nil
 	}
-	return s.workers.backlog.AwaitThrottledCapacity(ctx)
+	return s.workers.backlog.AwaitThrottledCapacity(ctx, host)
 }

@@ -70,6 +70,7 @@ type classBacklog struct {
 
 	mutex sync.Mutex
 	cost  uint64
+	hosts map[string]*waitingHost
 	// queueTimes has the time.Time at which each export without a worker was queued, oldest first.
 	queueTimes list.List
 	// exportedCost sums the cost of finished exports. It decays with the time constant drainTime.
@@ -81,10 +82,14 @@ type classBacklog struct {
 func NewBacklog() *Backlog {
 	b := &Backlog{}
 	for class, minCapacity := range minCapacities {
-		b.classes[class].minCapacity, b.classes[class].firstWaiter = minCapacity, make(chan struct{}, 1)
+		b.classes[class].initialize(minCapacity)
 	}
-	b.throttled.minCapacity, b.throttled.firstWaiter = minThrottledCount*minCost, make(chan struct{}, 1)
+	b.throttled.initialize(minThrottledCount * minCost)
 	return b
+}
+
+func (c *classBacklog) initialize(minCapacity uint64) {
+	c.minCapacity, c.firstWaiter, c.hosts = minCapacity, make(chan struct{}, 1), map[string]*waitingHost{}
 }
 
 // Export is the share of one key in a Backlog. The zero value has none. Its owner serializes its uses.
@@ -171,52 +176,63 @@ func (b *Backlog) GetQueueTime(class SizeClass) time.Duration {
 	return c.getQueueTime()
 }
 
-func (c *classBacklog) hasCapacity() bool {
+// hasCapacity multiplies the bounds by factor.
+func (c *classBacklog) hasCapacity(factor uint64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.getQueueTime() > maxQueueTime {
+	if c.getQueueTime() > time.Duration(factor)*maxQueueTime {
 		return false
 	}
-	return c.cost < c.minCapacity || float64(c.cost) < c.getExportedCost(time.Now())
+	return c.cost/factor < c.minCapacity || float64(c.cost/factor) < c.getExportedCost(time.Now())
 }
 
 // HasCapacity reports whether the save of a file of fileSize bytes may proceed without AwaitCapacity.
 func (b *Backlog) HasCapacity(fileSize uint64) bool {
 	c := &b.classes[Classify(fileSize)]
-	return len(c.firstWaiter) == 0 && c.hasCapacity()
+	return len(c.firstWaiter) == 0 && c.hasCapacity(1)
 }
 
-// AwaitCapacity admits the saves of each class in FIFO order. It fails with status.Unavailable if ctx ends.
-func (b *Backlog) AwaitCapacity(ctx context.Context, fileSize uint64) error {
-	if !b.classes[Classify(fileSize)].awaitCapacity(ctx, getCost(fileSize)) {
+// AwaitCapacity admits the saves of each class and host in FIFO order. It fails with status.Unavailable if ctx ends.
+func (b *Backlog) AwaitCapacity(ctx context.Context, host string, fileSize uint64) error {
+	if !b.classes[Classify(fileSize)].awaitCapacity(ctx, host, getCost(fileSize)) {
 		return status.Errorf(status.Unavailable, "the export backlog is too long for a file of %d bytes", fileSize)
 	}
 	return nil
 }
 
 // AwaitThrottledCapacity is AwaitCapacity for a save below the prefix that a Throttle paces.
-func (b *Backlog) AwaitThrottledCapacity(ctx context.Context) error {
-	if !b.throttled.awaitCapacity(ctx, minCost) {
+func (b *Backlog) AwaitThrottledCapacity(ctx context.Context, host string) error {
+	if !b.throttled.awaitCapacity(ctx, host, minCost) {
 		return status.Errorf(status.Unavailable, "the bucket throttles exports, and their backlog is too long")
 	}
 	return nil
 }
 
 // awaitCapacity reports false if ctx ends.
-func (c *classBacklog) awaitCapacity(ctx context.Context, cost uint64) bool {
-	select {
-	case c.firstWaiter <- struct{}{}:
-		defer func() { <-c.firstWaiter }()
-	case <-ctx.Done():
+func (c *classBacklog) awaitCapacity(ctx context.Context, hostName string, cost uint64) bool {
+	host, isNew := c.addWaiter(hostName)
+	defer c.removeWaiter(host)
+	if isNew && c.reserveCapacity(cost, reserveFactor) {
+		return true
 	}
+	defer acquireLock(ctx, host.firstWaiter)()
+	defer acquireLock(ctx, c.firstWaiter)()
 	for err := ctx.Err(); err == nil; err = clock.Sleep(ctx, pollInterval) {
-		if c.hasCapacity() {
-			// Without a reservation, all waiters would be admitted before the first export is queued.
-			var reservation Export
-			c.addExport(&reservation, cost, false)
-			time.AfterFunc(reservationTime, func() { reservation.Remove(false) })
+		if c.reserveCapacity(cost, 1) {
 			return true
 		}
 	}
 	return false
+}
+
+// reserveCapacity is hasCapacity with a reservation, without which all waiters would be admitted before the first
+// export is queued.
+func (c *classBacklog) reserveCapacity(cost, factor uint64) bool {
+	if !c.hasCapacity(factor) {
+		return false
+	}
+	var reservation Export
+	c.addExport(&reservation, cost, false)
+	time.AfterFunc(reservationTime, func() { reservation.Remove(false) })
+	return true
 }

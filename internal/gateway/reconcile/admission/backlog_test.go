@@ -26,7 +26,7 @@ func TestAdmittedSavesAreExportedInTime(t *testing.T) {
 				time.Sleep(test.exportDuration / 20)
 				saves.Go(func() {
 					if !backlog.HasCapacity(test.fileSize) {
-						assert.NoError(t, backlog.AwaitCapacity(t.Context(), test.fileSize))
+						assert.NoError(t, backlog.AwaitCapacity(t.Context(), "host", test.fileSize))
 					}
 					saveTime := time.Now()
 					time.Sleep(250 * time.Millisecond)
@@ -44,6 +44,28 @@ func TestAdmittedSavesAreExportedInTime(t *testing.T) {
 			require.InEpsilon(t, saveCount*test.exportDuration, time.Since(startTime), 0.05, "the store must stay busy")
 		})
 	}
+}
+
+func TestHostWithManyWaitingSavesDelaysAnotherByOneTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileSize = 64 << 20
+		backlog := NewBacklog()
+		for range minCapacities[ClassMedium]/fileSize - 1 { // Each reservation takes the rest for reservationTime.
+			backlog.StartExport(&Export{}, fileSize)
+		}
+		var saves sync.WaitGroup
+		for range 100 {
+			saves.Go(func() { assert.NoError(t, backlog.AwaitCapacity(t.Context(), "busy", fileSize)) })
+		}
+		synctest.Wait()
+		for _, maxDelay := range []time.Duration{0, 3 * reservationTime} {
+			startTime := time.Now()
+			require.NoError(t, backlog.AwaitCapacity(t.Context(), "other", fileSize))
+			require.LessOrEqual(t, time.Since(startTime), maxDelay)
+		}
+		saves.Wait()
+		time.Sleep(reservationTime)
+	})
 }
 
 func TestOneHugeExportBlocksNoSave(t *testing.T) {

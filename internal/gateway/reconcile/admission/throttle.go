@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"log/slog"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,13 @@ const (
 	// of all. Amazon S3 also sends occasional refusals that have nothing to do with the rate.
 	minRefusalCount = 8
 	maxRefusedShare = 0.05
+	// Refusals that persist for noiseDecreaseCount decreases, each below seriesFactor times the rate of the last, do
+	// not depend on the rate. Their share, up to maxNoiseShare, is then added to maxRefusedShare. Each later interval
+	// has noiseWeight in that estimate.
+	noiseDecreaseCount = 3
+	seriesFactor       = 0.9
+	maxNoiseShare      = 0.5
+	noiseWeight        = 0.1
 	// decreaseFactor leaves part of the store's limit to its other clients.
 	decreaseFactor = 0.75
 	// The nth interval without a decrease multiplies the rate by 1 + n * growthStep.
@@ -85,7 +93,38 @@ type episode struct {
 	permitCount       float64
 	calmIntervalCount int
 	lastRefusalTime   time.Duration
+	noise             noiseEstimate
 	sample
+}
+
+// noiseEstimate is the share of exports that the store refuses at any rate.
+type noiseEstimate struct {
+	// Invariant: share is at most maxShare, which only a series of decreases raises.
+	share, maxShare float64
+	// decreaseCount is the length of the current series, in which each decrease came at a lower rate than the one
+	// before. lastRate is that of the last. The sums cover the intervals after the first.
+	decreaseCount                  int
+	lastRate, refusedSum, totalSum float64
+}
+
+// recordInterval reports whether refusedCount of totalCount exports show that rate is too high.
+func (n *noiseEstimate) recordInterval(rate, refusedCount, totalCount float64) (isCongested bool) {
+	n.refusedSum, n.totalSum = n.refusedSum+refusedCount, n.totalSum+totalCount
+	deviation := math.Sqrt(n.share * totalCount)
+	if refusedCount <= (n.share+maxRefusedShare)*totalCount+2*deviation {
+		if totalCount > 0 {
+			n.share = min(n.share+noiseWeight*(refusedCount/totalCount-n.share), n.maxShare)
+		}
+		return false
+	}
+	if n.decreaseCount == 0 || rate > max(seriesFactor*n.lastRate, 2*minRate) {
+		n.decreaseCount, n.refusedSum, n.totalSum = 0, 0, 0
+	}
+	if n.decreaseCount, n.lastRate = n.decreaseCount+1, rate; n.decreaseCount >= noiseDecreaseCount {
+		n.share = min(n.refusedSum/n.totalSum, maxNoiseShare)
+		n.maxShare = n.share
+	}
+	return true
 }
 
 // sample counts the results of the exports below the prefix since startTime.
@@ -220,7 +259,7 @@ func (e *episode) adjustRate(now time.Duration) {
 	if e.rate == 0 && e.refusedCount < minRefusalCount {
 		decisiveCount = 0
 	}
-	if float64(decisiveCount) > maxRefusedShare*float64(e.acceptedCount+e.refusedCount) {
+	if e.noise.recordInterval(e.rate, float64(decisiveCount), float64(e.acceptedCount+e.refusedCount)) {
 		acceptedRate := float64(e.acceptedCount) / (now - e.startTime).Seconds()
 		if e.rate > 0 {
 			acceptedRate = min(acceptedRate, e.rate)

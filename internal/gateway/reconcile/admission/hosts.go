@@ -1,0 +1,59 @@
+package admission
+
+import (
+	"context"
+	"maps"
+	"time"
+)
+
+// A host that saves without pause keeps a backlog full. So that it does not delay the others, the hosts take turns,
+// and one that has not waited recently may use a reserve beyond the capacity.
+
+const (
+	// reserveFactor multiplies the bounds of a backlog for such a host.
+	reserveFactor = 2
+	// hostMemoryTime is how long a wait counts as recent.
+	hostMemoryTime = 30 * time.Second
+)
+
+// waitingHost is a host with a current or recent wait for a backlog.
+type waitingHost struct {
+	// firstWaiter is a FIFO lock. Only its holder competes with the saves of other hosts.
+	firstWaiter chan struct{}
+	waiterCount int
+	// lastTime is the end of its last wait.
+	lastTime time.Time
+}
+
+// addWaiter also reports whether name has no other current or recent wait. removeWaiter must follow.
+func (c *classBacklog) addWaiter(name string) (host *waitingHost, isNew bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isExpired := func(_ string, host *waitingHost) bool {
+		return host.waiterCount == 0 && time.Since(host.lastTime) > hostMemoryTime
+	}
+	host = c.hosts[name]
+	if isNew = host == nil || isExpired(name, host); isNew {
+		maps.DeleteFunc(c.hosts, isExpired)
+		host = &waitingHost{firstWaiter: make(chan struct{}, 1)}
+		c.hosts[name] = host
+	}
+	host.waiterCount++
+	return host, isNew
+}
+
+func (c *classBacklog) removeWaiter(host *waitingHost) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	host.waiterCount, host.lastTime = host.waiterCount-1, time.Now()
+}
+
+// acquireLock takes a FIFO lock, unless ctx ends first.
+func acquireLock(ctx context.Context, lock chan struct{}) (release func()) {
+	select {
+	case lock <- struct{}{}:
+		return func() { <-lock }
+	case <-ctx.Done():
+		return func() {}
+	}
+}
