@@ -245,3 +245,14 @@ func TestStrictReaderWaitsForAFileThatHasReturnedToItsKey(t *testing.T) {
 		require.Equal(t, step.expected, string(body))
 	}
 }
+
+func TestStrictRenameOfADirectoryMovesItsCurrentObjects(t *testing.T) {
+	f := startStrictCluster(t)
+	f.PutObject("open/inner/claim", "first")
+	require.NoError(t, f.CompareMounts(e2e.Tree{"open/inner/claim": "first"}))
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	f.PutObject("open/inner/claim", "second")
+	f.PutObject("open/inner/added", "added")
+	require.NoError(t, f.Hosts[0].Rename("open", "closed"))
+	require.NoError(t, f.CompareBucket(e2e.Tree{"closed/inner/claim": "second", "closed/inner/added": "added"}))
+}

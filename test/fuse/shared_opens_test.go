@@ -45,6 +45,14 @@ require_equal(read_file(remote + "claim"), b"....")
 os.fsync(reader)
 require_equal([read_file(remote + "claim"), list_names()], [b"A..BB", ["claim"]])`,
 
+	"StatShowsAnotherHostsEditOfAnOpenFile": `
+write_file(path, b"AAAA")
+reader = os.open(path, os.O_RDONLY)
+require_equal(os.pread(reader, 9, 0), b"AAAA")
+write_file(remote + "claim", b"BBBBBB", 0)
+require_equal(os.stat(path).st_size, 6)
+require_equal([os.stat(path).st_mtime_ns, read_file(path)], [os.stat(remote + "claim").st_mtime_ns, b"BBBBBB"])`,
+
 	"OpenJoinsAHandleThatALockHasRefreshed": `
 write_file(path, b"AAAA")
 first = os.open(path, os.O_RDWR)
@@ -265,6 +273,25 @@ func TestSharedOpens(t *testing.T) {
 		runTest(name, func(f *e2e.Fixture) { runInMountNamespace(f, script) })
 	}
 	runTest("PutTearsNoRead", checkPutTearsNoSharedRead)
+}
+
+func TestSharedOpenOfAViewerIsNoReadByAnEditor(t *testing.T) {
+	arguments := []string{"--shared-opens"}
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, MountArgs: arguments})
+	for _, name := range []string{"joined", "opened"} {
+		editor, viewer := f.StartProcess(0), f.StartProcess(0)
+		f.ImportObject(name, "first")
+		editor.RequireContent(name, "first")
+		f.ImportObject(name, "second")
+		if name == "opened" {
+			editor.OpenFile(name, os.O_WRONLY)
+		}
+		e2e.RequireHandleContent(t, viewer.OpenFile(name, os.O_RDONLY), "second")
+		editor.MustWriteFile(name, "first, edited")
+	}
+	f.WaitForTree(e2e.Tree{
+		"joined": "first, edited", "joined.conflict": "second", "opened": "first, edited", "opened.conflict": "second",
+	})
 }
 
 func checkPutTearsNoSharedRead(f *e2e.Fixture) {

@@ -31,7 +31,8 @@ var errUnknownGuards = status.Errorf(status.DataLoss,
 var byAppend = handle.Advance{Cause: handle.ByAppend}
 
 // Refresh is a use of f by caller, such as a size query. It advances f under a new lock of caller, and over appends.
-// A zero caller stands for a query of the file's name, which only follows appends and never fails.
+// A zero caller stands for a query of the file's name, which only follows appends. It advances a shared handle as an
+// open would, and can fail only then.
 func (f *File) Refresh(caller Caller) error {
 	s, h := f.session, f.handle
 	s.mutex.Lock()
@@ -39,8 +40,12 @@ func (f *File) Refresh(caller Caller) error {
 	ctx := s.remote.NewCallContext()
 	if caller == (Caller{}) {
 		_ = s.awaitJobs(ctx, makeSaveKey(h.inode))
+		var err error
+		if newest := &h.inode.newest; s.config.SharesOpens && h.isOutdated() && h.canJoin(newest) {
+			err = h.advanceFrom(ctx, nil, handle.Advance{Cause: handle.BySharedLock})
+		}
 		h.followAppends()
-		return nil
+		return err
 	}
 	h.endAppendCall(caller)
 	err := h.use(ctx, caller)

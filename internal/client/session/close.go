@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
@@ -65,11 +66,13 @@ func (s *Session) ask(question func() bool, fallback bool) (answer bool) {
 
 func (f *File) flush(ctx context.Context, caller Caller, options *FlushOptions) error {
 	s, h, file := f.session, f.handle, f.handle.inode
-	s.endLostClaims(func(lost *lostClaim) bool {
+	h.endLostClaims(func(lost *lostClaim) bool {
 		return lost.file == f && lost.isLock && lost.owner == caller.LockOwner
 	})
 	h.confirmPageRead()
-	h.recordInheritedRead(caller.Actor)
+	if caller.Actor != f.getOwnOpener() {
+		h.recordInheritedRead(caller.Actor)
+	}
 	if h.hasChanges() {
 		file.notifyWriters(h) // Their next use must wait for the save at the last close, which comes too late for that.
 		_ = s.awaitJobs(ctx, makeSaveKey(file))
@@ -85,7 +88,7 @@ func (f *File) flush(ctx context.Context, caller Caller, options *FlushOptions) 
 	if !f.isWritable {
 		return nil
 	}
-	return h.saveAtClose(ctx, caller, options)
+	return f.saveAtClose(ctx, caller, options)
 }
 
 func (i *inode) notifyWriters(except *openHandle) {
@@ -96,9 +99,13 @@ func (i *inode) notifyWriters(except *openHandle) {
 	}
 }
 
-func (h *openHandle) saveAtClose(ctx context.Context, caller Caller, options *FlushOptions) error {
-	s, save := h.session, &saveOptions{caller: caller, isClosing: true}
-	isOpener, isWriter := caller.Actor == h.opener, h.authors.includes(caller)
+func (f *File) saveAtClose(ctx context.Context, caller Caller, options *FlushOptions) error {
+	s, h, save := f.session, f.handle, &saveOptions{caller: caller, isClosing: true}
+	opener := h.opener
+	if s.config.SharesOpens {
+		opener = f.getOwnOpener()
+	}
+	isOpener, isWriter := caller.Actor == opener, h.authors.includes(caller)
 	switch {
 	case h.Failure() != nil:
 		return h.Failure()
@@ -108,9 +115,12 @@ func (h *openHandle) saveAtClose(ctx context.Context, caller Caller, options *Fl
 			return nil
 		}
 	case h.hasChanges():
+		if s.config.SharesOpens && !h.isResizedByOpenOf(opener) && !isWriter { // The resize is that of another open.
+			return nil
+		}
 		// The front end reports the last close after it has returned, too late to wait for an export.
-		if !s.config.Strict || h.mayStayOpen(caller, options) {
-			return h.stageResize(ctx, save, options, isOpener || isWriter)
+		if !s.config.Strict || h.mayStayOpen(caller, opener, options) {
+			return h.stageResize(ctx, save, options, opener, isOpener || isWriter)
 		}
 	case h.Kind() == handle.Touched && h.inode.newest.Size == 0:
 		return h.publishModifyTime(ctx)
@@ -120,19 +130,27 @@ func (h *openHandle) saveAtClose(ctx context.Context, caller Caller, options *Fl
 	return h.save(ctx, save)
 }
 
-// mayStayOpen reports whether another close of h can follow that of caller. It can release the mutex.
-func (h *openHandle) mayStayOpen(caller Caller, options *FlushOptions) bool {
+// isResizedByOpenOf reports whether a shared open by opener has created the file of h or truncated it, since its last
+// save.
+func (h *openHandle) isResizedByOpenOf(opener ActorID) bool {
+	return opener == h.opener && h.IsNeverSaved() || h.isTruncator(opener)
+}
+
+// mayStayOpen reports whether another close of the File of opener can follow that of caller. It can release the mutex.
+func (h *openHandle) mayStayOpen(caller Caller, opener ActorID, options *FlushOptions) bool {
 	s := h.session
-	isOpenerRunning := func() bool { return !s.frontEnd.HasEnded(h.opener) }
-	return caller.Actor != h.opener && s.ask(isOpenerRunning, false) || s.ask(options.MayStayOpen, false)
+	isOpenerRunning := func() bool { return !s.frontEnd.HasEnded(opener) }
+	return caller.Actor != opener && s.ask(isOpenerRunning, false) || s.ask(options.MayStayOpen, false)
 }
 
 // stageResize makes a create or a resize without writes durable. Only the last close publishes it, because a shell
 // closes the file of a redirection before the command writes. isOwn means that the caller has made the change.
-func (h *openHandle) stageResize(ctx context.Context, save *saveOptions, options *FlushOptions, isOwn bool) error {
+func (h *openHandle) stageResize(
+	ctx context.Context, save *saveOptions, options *FlushOptions, opener ActorID, isOwn bool,
+) error {
 	s := h.session
 	if h.IsStaged() {
-		return h.checkStagedResize(ctx, save.caller)
+		return h.checkStagedResize(ctx, save.caller, opener)
 	}
 	if !isOwn {
 		return nil
@@ -157,10 +175,10 @@ func (h *openHandle) stageResize(ctx context.Context, save *saveOptions, options
 
 // checkStagedResize fails if the last close will not publish the resize of h, since nobody can be told of that later.
 // The close of a fork does not wait for the lease, because that of the opener usually follows.
-func (h *openHandle) checkStagedResize(ctx context.Context, caller Caller) error {
+func (h *openHandle) checkStagedResize(ctx context.Context, caller Caller, opener ActorID) error {
 	s := h.session
-	if caller.Actor != h.opener {
-		if h.lease.IsTrusted() || !s.ask(func() bool { return s.frontEnd.HasEnded(h.opener) }, false) {
+	if caller.Actor != opener {
+		if h.lease.IsTrusted() || !s.ask(func() bool { return s.frontEnd.HasEnded(opener) }, false) {
 			return nil
 		}
 		return h.checkReadable(ctx)
@@ -191,13 +209,42 @@ func (f *File) Close() {
 	f.close()
 }
 
+// CloseWithKillCheck is Close for a front end that cannot wait to learn whether a writer of f was killed. isKilled is
+// called once, without the Session's mutex, before the unsaved changes of f are saved.
+func (f *File) CloseWithKillCheck(isKilled func() bool) {
+	s, h := f.session, f.handle
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	check := &killCheck{sync.OnceValue(isKilled), h.saving.generation}
+	h.saving.killChecks = append(h.saving.killChecks, check)
+	s.startJob([]jobKey{makeSaveKey(h.inode)}, func(context.Context) error {
+		h.applyKillCheck(check)
+		return nil
+	}, nil)
+	f.close()
+}
+
+// killCheck is the question of a CloseWithKillCheck about the changes with generation.
+type killCheck struct {
+	isKilled   func() bool
+	generation uint64
+}
+
+// applyKillCheck releases the mutex.
+func (h *openHandle) applyKillCheck(check *killCheck) {
+	if h.session.ask(check.isKilled, false) && h.saving.generation == check.generation {
+		h.markUnfinished()
+	}
+	h.saving.killChecks = slices.DeleteFunc(h.saving.killChecks, func(other *killCheck) bool { return other == check })
+}
+
 func (f *File) close() {
 	s, h, file := f.session, f.handle, f.handle.inode
 	if !slices.Contains(h.files, f) {
 		return
 	}
 	h.files = slices.DeleteFunc(h.files, func(other *File) bool { return other == f })
-	s.endLostClaims(func(lost *lostClaim) bool { return lost.file == f || lost.file.handle == h && len(h.files) == 0 })
+	h.endLostClaims(func(lost *lostClaim) bool { return lost.file == f || len(h.files) == 0 })
 	isLastWriter := f.isWritable && !slices.ContainsFunc(h.files, func(other *File) bool { return other.isWritable })
 	needsSave := isLastWriter && (h.needsSave() || h.saving.hasDraft || h.IsNeverSaved() && h.Failure() != nil)
 	if isLastWriter && h.saving.postponedRelatives != nil && !needsSave && h.IsAttached() {

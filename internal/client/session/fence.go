@@ -70,6 +70,13 @@ func (h *openHandle) newClaim(locker ActorID) Claim {
 	return Claim{Opener: h.opener, Locker: locker, InodeNumber: number, OpenTime: h.openTime}
 }
 
+// newClaim describes a lock through f. Only the relatives of its own opener can have its description.
+func (f *File) newClaim(locker ActorID) Claim {
+	claim := f.handle.newClaim(locker)
+	claim.Opener, claim.OpenTime = f.getOwnOpener(), cmp.Or(f.openTime, claim.OpenTime)
+	return claim
+}
+
 // SetInodeNumber follows an open whose program sees another number for the file than its inode id.
 func (f *File) SetInodeNumber(number uint64) {
 	s, h := f.session, f.handle
@@ -123,28 +130,39 @@ func (s *Session) hasExclusiveName(id ActorID) bool {
 
 func (s *Session) addLostClaim(lost lostClaim) {
 	lost.ID = s.nextSequence()
-	s.lostClaims = append(slices.Clip(s.lostClaims), lost)
+	s.indexLostClaim(lost)
 	s.recordClaim(lost.Claim, ClaimLost)
 }
 
-// endLostClaims replaces the list, so that checkClaims can read it without the mutex.
-func (s *Session) endLostClaims(isEnded func(*lostClaim) bool) {
-	var remaining []lostClaim
-	for _, lost := range s.lostClaims {
-		if isEnded(&lost) {
-			s.recordClaim(lost.Claim, ClaimEnded)
-		} else {
-			remaining = append(remaining, lost)
+func (s *Session) indexLostClaim(lost lostClaim) {
+	s.lostClaimsByHandle[lost.file.handle] = append(s.lostClaimsByHandle[lost.file.handle], lost)
+}
+
+// endLostClaims ends those lost claims of the Files of h that isEnded accepts.
+func (h *openHandle) endLostClaims(isEnded func(*lostClaim) bool) {
+	s := h.session
+	remaining := slices.DeleteFunc(s.lostClaimsByHandle[h], func(lost lostClaim) bool {
+		if !isEnded(&lost) {
+			return false
 		}
+		s.recordClaim(lost.Claim, ClaimEnded)
+		return true
+	})
+	if len(remaining) == 0 {
+		delete(s.lostClaimsByHandle, h)
+	} else {
+		s.lostClaimsByHandle[h] = remaining
 	}
-	s.lostClaims = remaining
 }
 
 // checkClaims fails with remote.ErrLockLost if one of actors can act for the holder of a lost claim.
 func (s *Session) checkClaims(ctx context.Context, actors ...ActorID) error {
-	lostClaims := s.lostClaims
-	if len(lostClaims) == 0 && s.registry == nil {
+	if len(s.lostClaimsByHandle) == 0 && s.registry == nil {
 		return nil
+	}
+	var lostClaims []lostClaim
+	for _, claims := range s.lostClaimsByHandle {
+		lostClaims = append(lostClaims, claims...)
 	}
 	return s.callUnlocked(func() (err error) {
 		for _, lost := range lostClaims {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -17,6 +18,9 @@ type File struct {
 	session  *Session
 	handle   *openHandle
 	onChange func()
+	// opener and openTime are zero if the opener of the handle has also made this open.
+	opener   ActorID
+	openTime time.Duration
 	// isWritable is also set for a read-only open that has created the file, and so must save it.
 	isWritable bool
 	// siblingFailure is the error of a closed handle that has lost its changes. The next Sync reports it.
@@ -134,6 +138,14 @@ func (f *File) GetHandleID() HandleID { return f.handle.id }
 
 // GetOpener returns the actor that opened the handle of f.
 func (f *File) GetOpener() ActorID { return f.handle.opener }
+
+// getOwnOpener returns the actor that opened f itself, which can have joined or reopened the handle.
+func (f *File) getOwnOpener() ActorID { return cmp.Or(f.opener, f.handle.opener) }
+
+// isOpenForWritingBy reports whether id has opened a writable File of h that is still open.
+func (h *openHandle) isOpenForWritingBy(id ActorID) bool {
+	return slices.ContainsFunc(h.files, func(f *File) bool { return f.isWritable && f.getOwnOpener() == id })
+}
 
 // getActor returns the actor to which a call on h is attributed.
 func (h *openHandle) getActor(caller Caller) ActorID { return cmp.Or(caller.Actor, h.opener) }

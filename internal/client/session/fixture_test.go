@@ -146,7 +146,7 @@ func (h *host) closeAndCheckTables() {
 		defer h.mutex.Unlock()
 		counts := []int{
 			len(h.inodes), len(h.actors), len(h.tasks), h.holderCount, len(h.dirty), len(h.closing), len(h.unwarned),
-			len(h.exclusiveCreators), len(h.orphanedHolders), len(h.lostClaims), len(h.jobs),
+			len(h.exclusiveCreators), len(h.orphanedHolders), len(h.lostClaimsByHandle), len(h.jobs),
 			h.buffers.allocatedBytes, h.buffers.writtenBytes, h.buffers.baseBytes, h.buffers.owners.Len(),
 		}
 		assert.Equal(t, make([]int, len(counts)), counts)

@@ -102,6 +102,9 @@ func (h *openHandle) observeRead(caller Caller, start, end uint64, purpose readP
 		return nil
 	}
 	seen := h.describeRead(h.opener, reader)
+	if h.session.config.SharesOpens { // The opener of the handle need not be that of the reader's File.
+		seen.readers = []ActorID{reader}
+	}
 	seen.isCertain, seen.isAtEnd = purpose == readByCall || !h.IsWritable(), isAtEnd
 	if seen.isCertain {
 		h.reading.recorded, h.reading.reader, h.reading.awaitsRead = current, reader, false
@@ -164,9 +167,10 @@ func (h *openHandle) recordOpen(opener ActorID) {
 	}
 }
 
-// recordInheritedRead notes that reader, which has a descriptor of h, can have read it from a cache of the front end.
+// recordInheritedRead notes that reader, which has inherited a descriptor of h, can have read it from a cache of
+// the front end.
 func (h *openHandle) recordInheritedRead(reader ActorID) {
-	if reader != h.opener && reader != 0 && reader != h.reading.reader && h.reading.recorded.Inode != 0 {
+	if reader != 0 && reader != h.reading.reader && h.reading.recorded.Inode != 0 {
 		seen := h.describeRead(reader)
 		seen.IsSuspected = true
 		if !h.session.getLastRead(reader, seen.Name.Location, seen.Newest).Exists {
@@ -182,8 +186,10 @@ func (s *Session) recordInheritedReads(replacer ActorID, file *inode) {
 		return
 	}
 	for _, h := range slices.Clone(file.handles) {
-		isOutdated := h.opener != replacer && h.Base().Stat.Revision < file.newest.ImportRevision
-		if isOutdated && slices.Contains(s.listLineage(replacer), h.opener) {
+		isInherited := func(f *File) bool {
+			return f.getOwnOpener() != replacer && slices.Contains(s.listLineage(replacer), f.getOwnOpener())
+		}
+		if h.Base().Stat.Revision < file.newest.ImportRevision && slices.ContainsFunc(slices.Clone(h.files), isInherited) {
 			h.recordInheritedRead(replacer)
 		}
 	}

@@ -114,7 +114,7 @@ func (s *Session) updateClaim(held *holder) {
 	var claim Claim
 	previous := held.claim
 	if len(held.ranges) > 0 {
-		claim = held.file.handle.newClaim(held.locker)
+		claim = held.file.newClaim(held.locker)
 		claim.ID = previous.ID
 	}
 	if claim == previous {

@@ -272,6 +272,10 @@ func (s *Session) renameEntry(ctx context.Context, caller Caller, request *proto
 	if source != nil && source.Kind == model.KindDirectory && request.Source != request.Target {
 		request.ImportedDirectory, err = s.importSubtree(caller, source.Inode)
 		ctx = s.remote.NewCallContext()
+		if err == nil { // The feed may not have brought the caller's own object writes yet.
+			err = s.awaitNames(ctx, model.KindDirectory, request.Source)
+			ctx = s.remote.NewCallContext()
+		}
 	}
 	if err != nil {
 		return 0, err
@@ -340,8 +344,10 @@ func (s *Session) saveBeforeRename(ctx context.Context, caller Caller, file *ino
 	}
 	err := s.awaitJobs(ctx, makeSaveKey(file))
 	for _, h := range file.listWriters((*openHandle).hasChanges) {
-		isWriter := !h.IsEmptied() && (h.authors.includes(caller) || s.config.SharesOpens)
-		isCreator := h.IsNeverSaved() && !h.HasWrites() && (h.opener == caller.Actor || s.config.SharesOpens)
+		// Any writable open of a shared handle can have made its stores.
+		isMapper := s.config.SharesOpens && h.writing.hasStores && h.isOpenForWritingBy(caller.Actor)
+		isWriter := !h.IsEmptied() && (h.authors.includes(caller) || isMapper)
+		isCreator := h.IsNeverSaved() && !h.HasWrites() && h.opener == caller.Actor
 		if isWriter || isCreator && includesCreation {
 			err = cmp.Or(err, h.save(ctx, &saveOptions{caller: caller}))
 		}

@@ -341,6 +341,9 @@ func (s *Session) addHandle(file *inode, content *handle.Handle, start openStart
 
 func (h *openHandle) addFile(start openStart, options *OpenOptions) *File {
 	opened := &File{session: h.session, handle: h, onChange: options.OnChange, isWritable: start.lease != nil}
+	if start.caller.Actor != h.opener {
+		opened.opener, opened.openTime = start.caller.Actor, clock.Now()
+	}
 	h.files = append(h.files, opened)
 	for _, writer := range h.inode.writers {
 		writer.authors.hadOtherOpen = true

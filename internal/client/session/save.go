@@ -72,6 +72,8 @@ type saveState struct {
 	failureSequence uint64
 	// closeCount counts the closes that continue in the background.
 	closeCount int
+	// killChecks lists those that have no answer yet.
+	killChecks []*killCheck
 }
 
 // pendingSave keeps its request slot, so that it applies once however often it is sent.
@@ -250,6 +252,9 @@ func (h *openHandle) saveInTurn(ctx context.Context, options *saveOptions) error
 // between a kill and the close that results.
 func (h *openHandle) checkKills(options *saveOptions) {
 	s := h.session
+	for len(h.saving.killChecks) > 0 {
+		h.applyKillCheck(h.saving.killChecks[0])
+	}
 	if h.State() != handle.Dirty || !h.IsIncomplete() || h.IsUnfinished() || h.hasOtherUsers() {
 		return
 	}
@@ -327,13 +332,40 @@ func (h *openHandle) newSaveRequest(options *saveOptions, needsBase bool) *proto
 	return request
 }
 
+// getLastRead describes what the opener of h has read. For a shared handle it describes the one of the actors behind
+// its changes that has seen the least.
 func (h *openHandle) getLastRead() protocol.LastRead {
 	h.confirmPageRead()
-	location := h.getTarget().Location
-	if location != h.inode.newestLocation {
-		return h.session.getLastRead(h.opener, location, nil)
+	s, location, actors := h.session, h.getTarget().Location, []ActorID{h.opener}
+	var stat *model.Stat
+	if location == h.inode.newestLocation {
+		stat = new(h.inode.newest)
 	}
-	return h.session.getLastRead(h.opener, location, new(h.inode.newest))
+	if s.config.SharesOpens {
+		actors = slices.Concat(h.listAuthors(), h.authors.truncators)
+		slices.Sort(actors)
+	}
+	importIndex := h.inode.newest.ImportIndex
+	var lastReads []protocol.LastRead
+	for _, id := range slices.Compact(actors) {
+		lastReads = append(lastReads, s.getLastRead(id, location, stat))
+	}
+	return slices.MinFunc(lastReads, func(a, b protocol.LastRead) int {
+		return cmp.Or(cmp.Compare(rankRead(&a, importIndex), rankRead(&b, importIndex)),
+			cmp.Compare(a.Known.Revision, b.Known.Revision))
+	})
+}
+
+// rankRead is lower the more protection the import with importIndex needs from the save of an actor with read.
+func rankRead(read *protocol.LastRead, importIndex uint64) int {
+	const outdatedRank, unreadRank, currentRank = 0, 1, 2
+	switch {
+	case !read.Exists:
+		return unreadRank
+	case read.ImportIndex < importIndex:
+		return outdatedRank
+	}
+	return currentRank
 }
 
 // listRelatives returns the actors whose handles follow the save that options describes: its caller and its first

@@ -96,8 +96,10 @@ type Session struct {
 	lockedRewrites map[*openHandle]rewriteStart
 	// exclusiveCreators holds the handles whose file was created with O_EXCL, and loses its name with the lease.
 	exclusiveCreators set[*openHandle]
-	lostClaims        []lostClaim
-	jobs              map[jobKey][]*job
+	// lostClaimsByHandle has no empty list. lostClaims has those of a release without it, until Restore.
+	lostClaimsByHandle map[*openHandle][]lostClaim
+	lostClaims         []lostClaim
+	jobs               map[jobKey][]*job
 	// lockWaits holds the blocked lock requests. inheritedWaits holds those of Restore until their tasks repeat them.
 	lockWaits      map[*lockCall]lockWait
 	inheritedWaits map[TaskID]*lockCall
@@ -137,7 +139,7 @@ func NewSession(router *membership.Router, mux *rpc.Mux, config Config, frontEnd
 		inodes: map[model.InodeID]*inode{}, actors: map[ActorID]*actor{}, tasks: map[TaskID]*task{},
 		closing: map[*openHandle]uint64{}, jobs: map[jobKey][]*job{}, lockWaits: map[*lockCall]lockWait{},
 		buffers:        buffers{uploads: map[*handle.Segment]chan struct{}{}},
-		lockedRewrites: map[*openHandle]rewriteStart{},
+		lockedRewrites: map[*openHandle]rewriteStart{}, lostClaimsByHandle: map[*openHandle][]lostClaim{},
 	}
 	s.remote = remote.NewClient(router, mux, config.Config, observer{s})
 	return s

@@ -105,6 +105,10 @@ func (t *State) Restore() {
 	for _, h := range t.appenders {
 		h.startAppendTimer()
 	}
+	for _, lost := range s.lostClaims {
+		s.indexLostClaim(lost)
+	}
+	s.lostClaims = nil
 	s.inheritedWaits = map[TaskID]*lockCall{}
 	for call := range s.lockWaits {
 		s.inheritedWaits[call.caller.Task] = call

@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/client/remote"
+	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -23,10 +24,15 @@ const (
 	// stores the extents for each name of the file, so the names share both counts.
 	maxWriteCount       = 32768
 	compactedWriteCount = 1024
-	// That stores the holes between them as zeros: up to minHoleAllowance, or maxHoleRatio times their own bytes.
+	// Full chunks cannot be joined, so a handle that has written one may have a further write for each chunk of its size,
+	// up to maxChunkWriteCount. The gateway accepts the sum of both counts beside the extents of an exported file.
+	maxChunkWriteCount = 2 * maxWriteCount
+	// A rewrite stores the holes between them as zeros: up to minHoleAllowance, or maxHoleRatio times their own bytes.
 	minHoleAllowance  = 16 << 20
 	maxHoleRatio      = 256
 	rewriteBlockBytes = 1 << 20
+	// Writes that span more than this on average would become almost as many chunks, which the next write rewrites.
+	maxJoinedWriteBytes = chunkref.MaxSize * 3 / 4
 
 	// Beyond maxAuthorCount, every actor counts as a writer of the handle.
 	maxAuthorCount = 64
@@ -40,6 +46,8 @@ var errFileTooLarge = status.Errorf(status.TooLarge, "the file would exceed %d b
 // authors describes who has made the unsaved changes of a handle.
 type authors struct {
 	writers []writer
+	// truncators have opened a shared handle with O_TRUNC. Beyond maxAuthorCount, every opener counts as one.
+	truncators []ActorID
 	// firstSequence and lastSequence are those of the first and the last change.
 	firstSequence, lastSequence uint64
 	// task has made every change, or is 0.
@@ -70,12 +78,19 @@ func (a *authors) includes(caller Caller) bool {
 	})
 }
 
+func (h *openHandle) isTruncator(id ActorID) bool {
+	return len(h.authors.truncators) == maxAuthorCount || slices.Contains(h.authors.truncators, id)
+}
+
 // listAuthors returns the writers of h, or its opener if the only change is that of the open.
 func (h *openHandle) listAuthors() (actors []ActorID) {
 	for _, other := range h.authors.writers {
 		if !slices.Contains(actors, other.actor) {
 			actors = append(actors, other.actor)
 		}
+	}
+	if len(actors) == 0 {
+		actors = slices.Clone(h.authors.truncators)
 	}
 	if len(actors) == 0 {
 		return []ActorID{h.opener}
@@ -189,6 +204,9 @@ func (h *openHandle) truncateAtOpen(ctx context.Context, caller Caller) error {
 	h.recordLockedUse(caller)
 	h.resize(caller.Actor, 0, func(_ uint64, modifyTime int64) { h.BeginRewrite(modifyTime) })
 	h.authors.lastSequence, h.writing.laterSize = h.session.nextSequence(), math.MaxUint64
+	if a := &h.authors; h.session.config.SharesOpens && !h.isTruncator(caller.Actor) {
+		a.truncators = append(a.truncators, caller.Actor)
+	}
 	h.finishChange()
 	h.recordRewrite(caller)
 	return nil
@@ -413,10 +431,17 @@ func (h *openHandle) checkUnreadBytes(start, end uint64) {
 	}
 }
 
-// countExcessWrites returns by how many writes the draft of h exceeds its share of maxWriteCount.
-func (h *openHandle) countExcessWrites() int {
-	return h.CountWrites() - maxWriteCount/(1+int(h.inode.newest.ExtraLinkCount))
+// getWriteLimit returns how many separate writes the draft of h may have.
+func (h *openHandle) getWriteLimit() int {
+	nameCount := 1 + int(h.inode.newest.ExtraLinkCount)
+	if h.writing.fullCount == 0 {
+		return maxWriteCount / nameCount
+	}
+	return maxWriteCount/nameCount + min(int(h.Size()/chunkref.MaxSize), maxChunkWriteCount/nameCount)
 }
+
+// countExcessWrites returns by how many writes the draft of h exceeds its limit.
+func (h *openHandle) countExcessWrites() int { return h.CountWrites() - h.getWriteLimit() }
 
 // compactWrites bounds the memory and the request size of a draft under scattered writes. It requires the turn.
 func (h *openHandle) compactWrites() error {
@@ -426,10 +451,14 @@ func (h *openHandle) compactWrites() error {
 	}
 	joinedCount := min(max(excessCount, compactedWriteCount/nameCount), compactedWriteCount)
 	start, end, dataBytes := h.FindDensestRange(joinedCount)
+	if end-start > uint64(joinedCount)*maxJoinedWriteBytes {
+		return status.Errorf(status.TooLarge, "over %d unsaved writes are too long or too far apart to join: "+
+			"%d of them span %d bytes", h.getWriteLimit(), joinedCount, end-start)
+	}
 	if holeBytes := end - start - dataBytes; holeBytes > max(minHoleAllowance, maxHoleRatio*dataBytes) {
 		return status.Errorf(status.TooLarge,
 			"over %d unsaved writes are too sparse to join: %d bytes have %d bytes of holes between them",
-			maxWriteCount/nameCount, dataBytes, holeBytes)
+			h.getWriteLimit(), dataBytes, holeBytes)
 	}
 	return h.rewriteRange(start, end, h.copyContent)
 }

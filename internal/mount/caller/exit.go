@@ -97,8 +97,12 @@ func (t Thread) WatchExit() ExitWatch {
 }
 
 // IsKilled is Thread.IsKilled that also covers a process that has been reaped.
-func (w ExitWatch) IsKilled() bool {
-	isKilled := w.process.IsKilled() // first, because the process can be reaped at any time
+func (w ExitWatch) IsKilled() bool { return w.ConfirmKill(w.process.IsKilled()) }
+
+// ConfirmKill is IsKilled after Thread.IsKilled has returned isKilled for the process, which can be reaped at any
+// time. Unlike those, it never blocks: a reader of /proc can become the last user of the memory of an exiting process,
+// and then waits for the write-back of its mappings.
+func (w ExitWatch) ConfirmKill(isKilled bool) bool {
 	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
 	if unix.IoctlPidfdInfo(w.descriptor, &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 {
 		return isCausedBySignal(unix.WaitStatus(info.Exit_code))

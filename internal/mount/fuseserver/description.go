@@ -163,8 +163,6 @@ func (s *server) showHandle(opened *description, truncates bool) {
 // Release runs before any later request, and must not block.
 func (s *server) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	released := s.getDescription(input.Fh)
-	released.applyKills(0)
-	released.writers.closeAll()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.descriptions, input.Fh)
@@ -179,7 +177,7 @@ func (s *server) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 		target.pages.copies = nil
 	}
 	released.isClosed.Store(true)
-	released.file.Close()
+	released.closeFile()
 	target.dropUse()
 }
 

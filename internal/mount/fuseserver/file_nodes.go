@@ -135,6 +135,9 @@ func (s *server) selectSharedNode(location model.Location, stat *model.Stat, thr
 		selected.siblings.shared = selected
 	case selected.shown != nil:
 		selected.describeHandle()
+		if selected.stat.Revision < stat.Revision { // A stat must go on to GETATTR, which advances the handle.
+			s.markChanged(selected)
+		}
 	case selected.useCount == 0:
 		s.updateFileStat(selected, stat, thread)
 	}

@@ -67,11 +67,31 @@ func (w *writerWatches) removeWatches(isRemoved func(session.ActorID, writerWatc
 	return len(w.watches) < previousCount
 }
 
-func (w *writerWatches) closeAll() {
-	w.mutex.Lock()
-	w.isClosed = true
-	w.mutex.Unlock()
-	w.removeWatches(func(session.ActorID, writerWatch) bool { return true })
+// closeFile ends d without a read of /proc, which can wait for a request. It is called on the request loop.
+func (d *description) closeFile() {
+	d.writers.mutex.Lock()
+	watches := d.writers.watches
+	d.writers.watches, d.writers.isClosed = nil, true
+	d.writers.mutex.Unlock()
+	var suspects []writerWatch
+	for process, watch := range watches {
+		if d.file.HasWritesOf(process, watch.isMapper) {
+			suspects = append(suspects, watch)
+		} else {
+			watch.Close()
+		}
+	}
+	if len(suspects) == 0 {
+		d.file.Close()
+		return
+	}
+	d.file.CloseWithKillCheck(func() (isKilled bool) {
+		for _, watch := range suspects {
+			isKilled = isKilled || watch.IsKilled()
+			watch.Close()
+		}
+		return isKilled
+	})
 }
 
 // applyKills precedes a save. It tells the session if a watched process has been killed. survivor, which may be
@@ -84,8 +104,20 @@ func (d *description) applyKills(survivor session.ActorID) {
 }
 
 func (d *description) applySelectedKills(isSelected func(session.ActorID, writerWatch) bool) {
+	isKilledByProcess := map[session.ActorID]bool{}
+	d.writers.mutex.Lock()
+	for process, watch := range d.writers.watches {
+		if isSelected(process, watch) && d.file.HasWritesOf(process, watch.isMapper) {
+			isKilledByProcess[process] = false
+		}
+	}
+	d.writers.mutex.Unlock()
+	for process := range isKilledByProcess { // This can wait for a write-back, which needs the mutex.
+		isKilledByProcess[process] = caller.Thread(process).IsKilled()
+	}
 	isKilled := func(process session.ActorID, watch writerWatch) bool {
-		return isSelected(process, watch) && d.file.HasWritesOf(process, watch.isMapper) && watch.IsKilled()
+		seemsKilled, isSuspect := isKilledByProcess[process]
+		return isSuspect && watch.ConfirmKill(seemsKilled)
 	}
 	if d.writers.removeWatches(isKilled) {
 		d.file.MarkUnfinished()
