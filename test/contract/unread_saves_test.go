@@ -365,3 +365,26 @@ func TestLockOfCreatorKeepsUnreadPut(t *testing.T) {
 		})
 	}
 }
+
+func TestOpenWithoutAReadExcusesNoRemoval(t *testing.T) {
+	runRemovalCases(t, `write_file(remote + "doc", b"saved")`, map[string]removalCase{
+		"open": {
+			`os.open(local + "doc", os.O_RDONLY); os.unlink(local + "doc")`, e2e.Tree{}, e2e.RetainedCopies{"doc": {"saved"}},
+		},
+	})
+}
+
+func TestOpenWithoutAReadExcusesNoReplacementOfAPut(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	for _, key := range []string{"opened", "read"} {
+		f.PutObject(key, "object")
+	}
+	f.WaitForOutput(f.Hosts[0], "stat -c %s opened read", "6\n6")
+	f.RunPython(`
+os.open(local + "opened", os.O_RDONLY)
+os.read(os.open(local + "read", os.O_RDONLY), 6)
+for name in "opened", "read":
+    write_file(local + name, b"file")`)
+	f.WaitForTree(e2e.Tree{"opened": "file", "read": "file"})
+	f.RequireRetainedCopies(e2e.RetainedCopies{"opened": {"object"}})
+}

@@ -22,7 +22,7 @@ const (
 	kindAncestor                      // path of a directory: nothing. A file below it was read.
 	kindReadRevision                  // inode: the revision that was last read. It follows renames and links.
 	kindKnownRevision                 // inode: the revision of protocol.LastRead.Known
-	kindSuspicion                     // inode: 1 if its last read has Read.IsSuspected
+	kindSuspicion                     // inode: the suspicion of its last read
 	kindMovedInode                    // location: the inode that the actor has renamed away from it, or 0
 	kindMovedRevision                 // the same: the revision of that inode at the rename
 	kindFormerLocation                // inode that the actor has renamed: the key of the source's location

@@ -22,19 +22,37 @@ func (t *Table) GetLastReadForUnlink(actor Actor, name *Name, newest *model.Stat
 	return t.addDoubts(actor, newest, t.actors[actor].getLastReadOfFile(name, newest))
 }
 
-func (e *actorEntries) isSuspected(inode model.InodeID) bool {
-	suspicion, _ := e.getValue(makeInodeKey(kindSuspicion, inode))
-	return suspicion != 0
+func (e *actorEntries) getSuspicion(inode model.InodeID) suspicion {
+	value, _ := e.getValue(makeInodeKey(kindSuspicion, inode))
+	return suspicion(value)
 }
 
-// addDoubts sets MayBeForgotten in read. A suspected read of the newest object write counts as a forgotten one.
+// HasOpenedBefore reports whether the last record of actor for file.Inode is a RecordOpen of an earlier revision.
+func (t *Table) HasOpenedBefore(actor Actor, file protocol.FileRevision) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.actors[actor].hasOpenedBefore(file)
+}
+
+func (e *actorEntries) hasOpenedBefore(file protocol.FileRevision) bool {
+	revision, _ := e.getValue(makeInodeKey(kindReadRevision, file.Inode))
+	return e.getSuspicion(file.Inode) == suspicionOpened && model.Revision(revision) < file.Revision
+}
+
+// addDoubts sets MayBeForgotten in read. A suspected read of the newest object write counts as a forgotten one, and
+// its open as none.
 func (t *Table) addDoubts(actor Actor, newest *model.Stat, read protocol.LastRead) protocol.LastRead {
 	entries := t.actors[actor]
 	isCurrent := newest != nil && read.ImportIndex >= newest.ImportIndex && read.Revision >= newest.ImportRevision
-	if isCurrent && entries.isSuspected(newest.Inode) {
-		return protocol.LastRead{MayBeForgotten: true, PathImportIndex: read.PathImportIndex, Known: read.Known}
+	doubt := suspicionNone
+	if isCurrent {
+		doubt = entries.getSuspicion(newest.Inode)
 	}
-	read.MayBeForgotten = !read.Exists && (t.hasDroppedActor || entries != nil && entries.hasForgotten)
+	if doubt != suspicionNone {
+		read = protocol.LastRead{PathImportIndex: read.PathImportIndex, Known: read.Known}
+	}
+	hasForgotten := t.hasDroppedActor || entries != nil && entries.hasForgotten
+	read.MayBeForgotten = !read.Exists && (hasForgotten || doubt == suspicionInherited)
 	return read
 }
 
@@ -80,21 +98,25 @@ func (e *actorEntries) getLastRead(name *Name, newest *model.Stat) (read protoco
 func (t *Table) WouldSupersede(actor Actor, read *Read) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	entries := t.actors[actor]
-	last := entries.getLastRead(&read.Name, read.Newest)
+	return t.actors[actor].wouldSupersede(read)
+}
+
+func (e *actorEntries) wouldSupersede(read *Read) bool {
+	last := e.getLastRead(&read.Name, read.Newest)
 	if last.Exists && last.ImportIndex < getImportIndex(read.Newest, read.Revision) {
 		return true
 	}
-	known, hasInodeRead := entries.getValue(makeInodeKey(kindKnownRevision, read.Newest.Inode))
-	if hasInodeRead && known < uint64(read.CompleteRevision) {
+	known, hasInodeRead := e.getValue(makeInodeKey(kindKnownRevision, read.Newest.Inode))
+	complete := protocol.FileRevision{Inode: read.Newest.Inode, Revision: read.CompleteRevision}
+	if hasInodeRead && known < uint64(read.CompleteRevision) || e.hasOpenedBefore(complete) {
 		return true
 	}
-	former, isRenamed := entries.getFormerName(read.Newest.Inode)
+	former, isRenamed := e.getFormerName(read.Newest.Inode)
 	if !isRenamed {
 		return false
 	}
-	importIndex, hasLocationRead := entries.getValue(former.locationKey)
-	_, hasPathRead := entries.getValue(key(former.path))
+	importIndex, hasLocationRead := e.getValue(former.locationKey)
+	_, hasPathRead := e.getValue(key(former.path))
 	return (hasLocationRead || hasPathRead) && importIndex < former.importIndex
 }
 

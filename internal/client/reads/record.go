@@ -19,6 +19,16 @@ type Read struct {
 	IsSuspected bool
 }
 
+// suspicion says why a recorded read may not have happened.
+type suspicion uint64
+
+const (
+	suspicionNone suspicion = iota
+	// suspicionInherited is Read.IsSuspected, and suspicionOpened the result of RecordOpen.
+	suspicionInherited
+	suspicionOpened
+)
+
 // GetUnappendedRevision returns the Read.CompleteRevision of a reader of stat that is not known to have reached the
 // end. An archiver reads as many bytes as its earlier stat call reported, so it can have missed each append.
 func GetUnappendedRevision(stat *model.Stat) model.Revision {
@@ -38,6 +48,32 @@ func getImportIndex(newest *model.Stat, revision model.Revision) uint64 {
 func (t *Table) RecordRead(actor Actor, read *Read) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if read.IsSuspected {
+		t.addRead(actor, read, suspicionInherited)
+	} else {
+		t.addRead(actor, read, suspicionNone)
+	}
+}
+
+// RecordOpen notes an open whose reads a cache can hide, unless it WouldSupersede. That protects later content from
+// actor, but only a RecordRead entitles it to replace this content.
+func (t *Table) RecordOpen(actor Actor, read *Read) (isRecorded bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entries := t.actors[actor]
+	if entries.wouldSupersede(read) {
+		return false
+	}
+	doubt := entries.getSuspicion(read.Newest.Inode)
+	_, isKnown := entries.getValue(makeInodeKey(kindKnownRevision, read.Newest.Inode))
+	if doubt == suspicionNone && !isKnown {
+		doubt = suspicionOpened
+	}
+	t.addRead(actor, read, doubt)
+	return true
+}
+
+func (t *Table) addRead(actor Actor, read *Read, doubt suspicion) {
 	var path Path
 	for _, directory := range read.Name.Directories {
 		path = path.Join(directory)
@@ -57,15 +93,12 @@ func (t *Table) RecordRead(actor Actor, read *Read) {
 	}
 	t.setValue(actor, makeInodeKey(kindReadRevision, read.Newest.Inode), uint64(read.Revision))
 	t.setValue(actor, makeLocationKey(read.Name.Location), importIndex)
-	suspicionKey := makeInodeKey(kindSuspicion, read.Newest.Inode)
-	if read.IsSuspected {
-		t.setValue(actor, suspicionKey, 1)
-		return
+	if doubt != suspicionNone || t.actors[actor].getSuspicion(read.Newest.Inode) != suspicionNone {
+		t.setValue(actor, makeInodeKey(kindSuspicion, read.Newest.Inode), uint64(doubt))
 	}
-	if t.actors[actor].isSuspected(read.Newest.Inode) {
-		t.setValue(actor, suspicionKey, 0)
+	if doubt == suspicionNone {
+		t.raiseValue(actor, makeInodeKey(kindKnownRevision, read.Newest.Inode), uint64(read.CompleteRevision))
 	}
-	t.raiseValue(actor, makeInodeKey(kindKnownRevision, read.Newest.Inode), uint64(read.CompleteRevision))
 }
 
 // RecordEndRead notes that actor, which has a Read of file.Inode, has followed its appends to the end of file.Revision.

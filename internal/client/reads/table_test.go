@@ -202,3 +202,20 @@ func TestImportThatTheSuccessorHasPreservedNeedsNoCopyOfTheBackup(t *testing.T) 
 	table.RecordSuccessor(editor, first.Name.Location, new(getLastRead(table, editor, first)), 500)
 	require.EqualValues(t, 2, table.GetLastReadForUnlink(editor, &backup.Name, backup.Newest).Revision)
 }
+
+func TestOpenProtectsLaterContentButIsNoRead(t *testing.T) {
+	table, read := &Table{}, makeRead(0)
+	require.True(t, table.RecordOpen(1, read))
+	opened := getLastRead(table, 1, read)
+	require.False(t, opened.Exists || opened.MayBeForgotten)
+	require.Zero(t, opened.Known)
+
+	table.RecordRead(1, read)
+	require.True(t, table.RecordOpen(1, read))
+	require.True(t, getLastRead(table, 1, read).Exists, "an open must not revoke a read")
+
+	require.True(t, table.RecordOpen(2, read))
+	later := addImport(makeRead(0))
+	require.False(t, table.RecordOpen(2, later))
+	require.True(t, getLastRead(table, 2, later).Exists, "a cache can have hidden a read of the earlier content")
+}

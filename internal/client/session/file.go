@@ -105,6 +105,8 @@ type Status struct {
 	IsFileLocked bool
 	// AwaitsRead means that the Session must learn of the next read, by ReadAt or ReadPages.
 	AwaitsRead bool
+	// HasRecentContent means that a read which the Session does not learn of can cause a needless retained copy.
+	HasRecentContent bool
 }
 
 // GetStatus does no I/O.
@@ -115,7 +117,8 @@ func (f *File) GetStatus() Status {
 	return Status{
 		Advances: h.Advances(), NewestRevision: h.inode.newest.Revision, IsUnlinked: h.inode.isUnlinked,
 		IsDirty: h.hasChanges(), HasWrites: h.HasWrites(), IsFileLocked: len(h.inode.holders) > 0,
-		AwaitsRead: h.reading.awaitsRead || len(h.listDependentWriters(h.opener)) > 0,
+		AwaitsRead:       h.reading.awaitsRead || len(h.listDependentWriters(h.opener)) > 0,
+		HasRecentContent: h.hasRecentContent(),
 	}
 }
 

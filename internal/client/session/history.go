@@ -24,6 +24,9 @@ const (
 	minRecentLookupCount = 4096
 	// readerSweepInterval is far below the time after which a front end reuses the id of an actor.
 	readerSweepInterval = time.Second
+	// recentImportLifetime is the default race window, and recentSaveLifetime exceeds the usual time until an export.
+	recentImportLifetime = 15 * time.Minute
+	recentSaveLifetime   = 5 * time.Second
 )
 
 // recentLookups holds the last report on at least minRecentLookupCount names. It carries the lookup of a name to the
@@ -156,15 +159,29 @@ func (s *Session) recordRead(seen *observedRead) (isRecorded bool) {
 	return isRecorded
 }
 
-// recordOpen counts a read-only open as a read, because a cache of the front end can hide the reads.
+// recordOpen notes a read-only open, because a cache of the front end can hide its reads. It releases the mutex.
 func (h *openHandle) recordOpen(opener ActorID) {
-	seen := h.describeRead(opener)
-	current := protocol.FileRevision{Inode: seen.Newest.Inode, Revision: seen.Revision}
-	if h.session.recordRead(seen) {
-		h.reading.recorded, h.reading.reader = current, opener
+	s, seen, isRecorded := h.session, h.describeRead(opener), false
+	s.runUnlocked(func() {
+		seen.Name = s.describeName(seen.Name.Location)
+		isRecorded = s.reads.RecordOpen(reads.Actor(opener), &seen.Read)
+	})
+	if isRecorded {
+		h.reading.recorded = protocol.FileRevision{Inode: seen.Newest.Inode, Revision: seen.Revision}
+		h.reading.reader = 0
 	} else {
 		h.reading.awaitsRead = true
 	}
+}
+
+// hasRecentContent reports whether the replacement of the base of h probably needs a retained copy unless it was read.
+// A wrong answer costs a needless copy or a request.
+func (h *openHandle) hasRecentContent() bool {
+	stat, lifetime := &h.Base().Stat, recentSaveLifetime
+	if stat.ImportRevision > 0 && stat.AppendBase <= stat.ImportRevision {
+		lifetime = recentImportLifetime
+	}
+	return time.Since(time.Unix(0, stat.ChangeTime)) < lifetime
 }
 
 // recordInheritedRead notes that reader, which has inherited a descriptor of h, can have read it from a cache of
@@ -206,7 +223,8 @@ func (s *Session) queryReads(
 ) (read protocol.LastRead) {
 	s.runUnlocked(func() { read = query(reads.Actor(id), new(s.describeName(location)), stat) })
 	// A lock does not count after a read of an earlier revision: id can have copied that, and taken the lock later.
-	if stat != nil && (!read.Exists || read.Known.Revision >= stat.Revision) && s.inodes[stat.Inode].hasHolder(id) {
+	if stat != nil && (!read.Exists || read.Known.Revision >= stat.Revision) && s.inodes[stat.Inode].hasHolder(id) &&
+		!s.reads.HasOpenedBefore(reads.Actor(id), protocol.FileRevision{Inode: stat.Inode, Revision: stat.Revision}) {
 		read.LockedInode = stat.Inode
 	}
 	return read

@@ -212,8 +212,11 @@ func (s *server) abandonOpen(opened *description, input *fuse.OpenIn) {
 // It requires s.mutex, and releases it meanwhile.
 func (s *server) prepareFirstRead(opened *description, out *fuse.OpenOut) {
 	target, size := opened.node, int(opened.node.stat.Size)
-	if opened.file.GetStatus().AwaitsRead {
+	state := opened.file.GetStatus()
+	if state.AwaitsRead {
 		out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
+	}
+	if state.AwaitsRead || state.HasRecentContent {
 		return
 	}
 	if out.OpenFlags != 0 || opened.isWritable() || target.useCount > 1 || size == 0 || size > maxStoredBytes {
