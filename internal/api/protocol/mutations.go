@@ -28,6 +28,8 @@ type CreateRequest struct {
 	RestoresDirectory bool
 	// CallID, unless 0, identifies the request of an NFS host that has caused this one: see Inventory.AppliedCalls.
 	CallID uint64
+	// FormerDirectory, unless 0, is the directory of RestoresDirectory. Its last permissions replace those of Attributes.
+	FormerDirectory model.InodeID
 }
 
 // SaveRequest publishes the changes that a handle made to revision Base.

@@ -146,8 +146,8 @@ func (z AttributeMask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -179,6 +179,11 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.RestoresDirectory)
 	o = msgp.AppendUint64(o, z.CallID)
+	o, err = z.FormerDirectory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FormerDirectory")
+		return
+	}
 	return
 }
 
@@ -283,6 +288,14 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.FormerDirectory.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerDirectory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -297,7 +310,7 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CreateRequest) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.SymlinkTarget) + msgp.BoolSize + msgp.Uint32Size + z.LastRead.Msgsize() + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.ID.Msgsize() + z.Location.Msgsize() + z.Kind.Msgsize() + z.Attributes.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.SymlinkTarget) + msgp.BoolSize + msgp.Uint32Size + z.LastRead.Msgsize() + msgp.BoolSize + msgp.Uint64Size + z.FormerDirectory.Msgsize()
 	return
 }
 

@@ -20,6 +20,8 @@ type RestorePrefixRequest struct {
 	Prefix string
 	// Permissions, if not nil, are those that the directory had.
 	Permissions *model.Attributes
+	// FormerDirectory is that of CreateRequest.
+	FormerDirectory model.InodeID
 }
 
 // LinkRequest gives File the additional name Location, which must be in the same directory.

@@ -176,8 +176,8 @@ func (z *LinkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestorePrefixRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Prefix)
 	if z.Permissions == nil {
 		o = msgp.AppendNil(o)
@@ -187,6 +187,11 @@ func (z *RestorePrefixRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Permissions")
 			return
 		}
+	}
+	o, err = z.FormerDirectory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FormerDirectory")
+		return
 	}
 	return
 }
@@ -227,6 +232,14 @@ func (z *RestorePrefixRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.FormerDirectory.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerDirectory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -247,5 +260,6 @@ func (z *RestorePrefixRequest) Msgsize() (s int) {
 	} else {
 		s += z.Permissions.Msgsize()
 	}
+	s += z.FormerDirectory.Msgsize()
 	return
 }

@@ -148,6 +148,7 @@ func (c *Client) restoreDirectory(
 	c.DropDirectory(model.FileRef{Location: location, Inode: lost})
 	request := &protocol.CreateRequest{
 		Location: location, Kind: model.KindDirectory, Attributes: attributes, RestoresDirectory: true,
+		FormerDirectory: lost,
 	}
 	_, err := Mutate(ctx, c, held, mountrpc.Create, request, &request.ID)
 	if status.Is(err, status.Stale) {

@@ -65,7 +65,7 @@ func (c *Client) walkToRoot(ctx context.Context, creates bool) (model.Location, 
 	if creates && len(names) > 0 {
 		request := &protocol.RestorePrefixRequest{Prefix: keymap.DecodePrefix(names)}
 		if location, attributes, _ := c.describeDirectory(c.Root().Inode); location != (model.Location{}) {
-			request.Permissions = &attributes
+			request.Permissions, request.FormerDirectory = &attributes, c.Root().Inode
 		}
 		if _, err := Call(ctx, c, mountrpc.RestorePrefix, request); err != nil {
 			return model.Location{}, model.Stat{}, err

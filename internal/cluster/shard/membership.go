@@ -161,6 +161,7 @@ func (n *Node) servePoll(
 		n.router.OfferTopology(request.Topology)
 	}
 	n.lastPollTime.Store(int64(clock.Now()))
+	n.recordPollForRevocations()
 	report, err := n.serveFetchReport(ctx, conn, nil)
 	n.applyPlacement(report.Shards)
 	return report, err

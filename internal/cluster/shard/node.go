@@ -64,6 +64,7 @@ type Node struct {
 	isStopping       atomic.Bool
 	// lastPollTime is the clock.Now() of the controller's last poll, or of the start of Run.
 	lastPollTime     atomic.Int64
+	revocations      revocationCheck
 	unreachablePeers atomic.Pointer[[]membership.NodeID]
 }
 
@@ -103,6 +104,7 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.Mux().SetCallerCheck(n.checkRevocation)
 	membership.Register(config.Registry)
 	pingShard.Handle(config.Registry, servePing)
 	rpc.Handle(n.Mux(), executeMethod, readerRoles, n.serveExecute)

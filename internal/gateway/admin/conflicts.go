@@ -198,6 +198,13 @@ func (s *Server) serveResolve(ctx context.Context, conn *rpc.Conn, request *reso
 	}()
 	id := model.RequestID{Epoch: lease.Epoch, Sequence: 1}
 	resolution := &Resolution{}
+	if request.Keep == KeepCopy {
+		err = s.copyOriginalPermissions(ctx, id, request)
+		id.Sequence++
+	}
+	if err != nil {
+		return nil, err
+	}
 	if request.Keep == KeepCurrent {
 		_, err = membership.CallShard(ctx, router, shardID, mountrpc.Remove, &protocol.RemoveRequest{
 			ID: id, Location: request.Location, RequiresExport: true,

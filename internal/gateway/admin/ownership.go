@@ -24,7 +24,10 @@ func (s *Server) serveOwnership(
 	ctx context.Context, conn *rpc.Conn, request *ownershipRequest,
 ) (*ownershipReply, error) {
 	if request.IsTransfer {
-		err := s.Ownership.Transfer(ctx, request.SkipsWait)
+		err := s.Bucket.CheckVersionIDs(ctx)
+		if err == nil {
+			err = s.Ownership.Transfer(ctx, request.SkipsWait)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -30,6 +30,8 @@ type permissionRecords struct {
 	// hasAny is set once the bucket is known to have a record. absenceTime is the last clock.Now at which it had none.
 	hasAny      atomic.Bool
 	absenceTime atomic.Int64
+	// hasProbe is set once storeVersionProbe has succeeded.
+	hasProbe atomic.Bool
 }
 
 type forcesRecordsKey struct{}
@@ -56,7 +58,10 @@ func (c *Client) PutPermissionRecord(
 ) error {
 	c.records.hasAny.Store(true)
 	metadata := &Metadata{User: FormatPermissions(kind, permissions, protocol.SetPermissions)}
-	_, err := c.Put(ctx, makePermissionRecordKey(object), metadata, Condition{Unconditional: true})
+	err := c.storeVersionProbe(ctx)
+	if err == nil {
+		_, err = c.Put(ctx, makePermissionRecordKey(object), metadata, Condition{Unconditional: true})
+	}
 	if err != nil {
 		return fmt.Errorf("store the permissions of key %q: %w", object.Key, err)
 	}

@@ -34,6 +34,9 @@ func (c *call) createEntry(ctx context.Context, request *protocol.CreateRequest)
 	}
 	command := &namespace.CreateCommand{Request: *request}
 	if request.RestoresDirectory && request.Kind == model.KindDirectory {
+		if err := c.updateFormerPermissions(ctx, request.FormerDirectory, &command.Request.Attributes); err != nil {
+			return nil, err
+		}
 		c.restrictFormerAttributes(&command.Request.Attributes, request.Kind)
 		if err := c.restrictRestoredEntry(ctx, &command.Request); err != nil {
 			return nil, err

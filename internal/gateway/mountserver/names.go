@@ -43,6 +43,9 @@ func (c *call) restorePrefix(ctx context.Context, request *protocol.RestorePrefi
 		return nil, c.Syncer.RestorePrefix(ctx, prefix)
 	}
 	permissions := request.Permissions.GetPermissions()
+	if err := c.updateFormerPermissions(ctx, request.FormerDirectory, &permissions); err != nil {
+		return nil, err
+	}
 	c.restrictFormerAttributes(&permissions, model.KindDirectory)
 	if err := c.restrictRestoredDirectory(ctx, prefix, &permissions); err != nil {
 		return nil, err

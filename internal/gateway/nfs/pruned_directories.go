@@ -100,6 +100,7 @@ func (c *compound) restoreDirectory(pruned *object, depth int) error {
 	location := parent.makeLocation(pruned.location.Name)
 	stat, err := c.client.core.CreateEntry(c.user.getCaller(), &protocol.CreateRequest{
 		Location: location, Kind: model.KindDirectory, Attributes: pruned.stat.Attributes, RestoresDirectory: true,
+		FormerDirectory: pruned.stat.Inode,
 	})
 	if status.Is(err, status.AlreadyExists) {
 		entry, lookupErr := c.client.core.LookupName(location, remote.LookupOptions{})

@@ -16,6 +16,8 @@ import (
 const (
 	permissionCheckDelay = 100 * time.Millisecond
 	permissionRetryDelay = 5 * time.Second
+	// markerRestoreDelay lets a recursive delete, which starts with the marker, remove its directory.
+	markerRestoreDelay = 20 * time.Second
 	// firstFullCheckDelay keeps frequent elections from preventing the check of all entries.
 	firstFullCheckDelay = 10 * time.Minute
 	// maxChangedDirectoryCount bounds changedDirectories. The next check of all entries covers the excess.
@@ -67,6 +69,21 @@ func (s *Service) checkChangedDirectories(ctx context.Context) {
 			if s.checkPermissions(ctx, id, true) != nil {
 				s.changedDirectories.addDirectory(id)
 				delay = permissionRetryDelay
+			}
+		}
+	}
+}
+
+// restoreDeletedMarkers writes the marker of each directory again that a new cluster would otherwise expose.
+func (s *Service) restoreDeletedMarkers(ctx context.Context) {
+	for s.unmarkedDirectories.pending.wait(ctx) == nil {
+		ids := s.unmarkedDirectories.takeDirectories()
+		if clock.Sleep(ctx, markerRestoreDelay) != nil {
+			return
+		}
+		for id := range ids {
+			if s.engine.ProtectDirectory(ctx, id) != nil {
+				s.unmarkedDirectories.addDirectory(id)
 			}
 		}
 	}

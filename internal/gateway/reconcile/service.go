@@ -85,7 +85,9 @@ type Service struct {
 	readPositions *otter.Cache[model.InodeID, string]
 
 	changedDirectories *changedDirectories
-	backlogWaits       load.WaitMeter
+	// unmarkedDirectories has those whose marker an object client has deleted.
+	unmarkedDirectories *changedDirectories
+	backlogWaits        load.WaitMeter
 	// termCount counts the running terms. lastTermStart is the clock.Now at which the last one began.
 	termCount, lastTermStart atomic.Int64
 }
@@ -139,6 +141,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	}
 	s.engine.EnableAuditCache()
 	s.events, s.changedDirectories = s.newEventRouter(), newChangedDirectories()
+	s.unmarkedDirectories = newChangedDirectories()
 	mux := node.Mux()
 	handleCall(mux, submitHints, s.serveHints)
 	handleCall(mux, submitEvents, s.serveEvents)
@@ -166,7 +169,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer cancel()
 	for _, run := range []func(context.Context){
 		s.workers.stopAfter, s.health.Run, s.checkUsedNames, s.storeUsedNames, s.checkChangedDirectories,
-		s.trackStaleDirectories, s.publishMetrics,
+		s.restoreDeletedMarkers, s.trackStaleDirectories, s.publishMetrics,
 	} {
 		group.Go(func() { run(ctx) })
 	}

@@ -193,6 +193,8 @@ func (t *term) receiveEvent(event any) {
 		t.walksPending.fire()
 	case namespace.InheritanceChanged:
 		t.service.changedDirectories.addDirectory(event.Directory)
+	case namespace.MarkerDeleted:
+		t.service.unmarkedDirectories.addDirectory(event.Directory)
 	case namespace.EmptyCheckQueued:
 		t.emptyChecksPending.fire()
 	}

@@ -20,7 +20,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
-// A recovery clears every entry, so it first stores the permissions whose loss would expose a file. This is
+// A recovery clears every entry, so it first stores the permissions that would change. This is
 // engine.PermissionCheck for suspended shards. See journal/bugs/recovery-of-permissions.md.
 
 const permissionPageLength = 256
@@ -126,7 +126,7 @@ func (s *Server) selectExposedEntries(
 		if entry.Stat.Revision == entry.Stat.ImportRevision {
 			entry.Sync.Host = ""
 		}
-		permissions, isUnstored := entry.Stat.Attributes.GetPermissions(), defaults.NeedsProtection(&entry)
+		permissions, isUnstored := entry.Stat.Attributes.GetPermissions(), defaults.WouldChange(&entry)
 		isUnstored = isUnstored || engine.IsUnverified(&entry) && permissions.IsExposedBy(defaults.File)
 		if entry.Stat.Kind == model.KindDirectory {
 			child := permissionOrder{

@@ -52,3 +52,20 @@ func recoverUnstoredPermissions(t *testing.T, refusesRecords bool) {
 		require.Equal(t, object.Version, current.Version)
 	}
 }
+
+func TestRecoveryKeepsTheOwnersOfUploadsAroundAChownOfTheirDirectory(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
+	f.RunScript(0, "mkdir -m 755 claim; chown 1001:1001 claim")
+	f.PutObject("claim/earlier", "uploaded")
+	f.RequireCommand("sync", "/")
+	f.RequireCommand("node", "wait")
+	f.DenyExports("claim/")
+	f.RunScript(0, "ls -l claim; chown 1002:1002 claim")
+	f.RequireCommand("node", "wait")
+	loseMajority(f)
+	f.SetStoreFaults(control.Faults{})
+	f.RequireCommand("recover", "--lost", "2,3")
+	f.PutObject("claim/later", "uploaded")
+	f.RequireCommand("sync", "/")
+	f.RequirePermissions(map[string]string{"claim": "1002 755", "claim/earlier": "1001 644", "claim/later": "1002 644"})
+}

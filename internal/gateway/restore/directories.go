@@ -150,13 +150,9 @@ func (r *restorer) writeInheritedMarker(
 	if stored, err := r.findMarkerAttributes(ctx, &last, model.Attributes{}); stored == nil {
 		return false, err
 	}
-	origin, isProven, err := r.findImplicitOrigin(ctx, current.Key, descendants)
-	if err != nil || origin.IsZero() {
+	inherited, isProven, err := r.findImplicitPermissions(ctx, current.Key, descendants)
+	if inherited == nil {
 		return false, err
-	}
-	inherited, err := r.findInheritedPermissions(ctx, current.Key, origin)
-	if err != nil || inherited == nil {
-		return false, cmp.Or(err, errMarkerUnknown)
 	}
 	attributes, err := r.findMarkerAttributes(ctx, &last, *inherited)
 	// The marker of a private directory can have been stuck.
@@ -172,12 +168,39 @@ func (r *restorer) writeInheritedMarker(
 	return true, r.uploadSource(ctx, source, last.Version, &current)
 }
 
+// findImplicitPermissions returns those that the directory at prefix had without a marker at the requested time, or nil
+// if nothing shows that it existed so.
+func (r *restorer) findImplicitPermissions(
+	ctx context.Context, prefix string, descendants []bucket.Version,
+) (permissions *model.Attributes, isProven bool, err error) {
+	deleted, err := r.findDeletedMarker(ctx, prefix, r.request.Time)
+	if deleted != nil { // The directory has kept its permissions.
+		permissions, err = r.findMarkerAttributes(ctx, deleted, r.Syncer.GetDefaults().Directory)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	if permissions != nil {
+		return new(permissions.GetPermissions()), true, nil
+	}
+	origin, isProven, err := r.findImplicitOrigin(ctx, prefix, descendants)
+	if err != nil || origin.IsZero() {
+		return nil, false, err
+	}
+	permissions, _, err = r.findInheritedPermissions(ctx, prefix, origin)
+	if err != nil || permissions == nil {
+		return nil, false, cmp.Or(err, errMarkerUnknown)
+	}
+	return permissions, isProven, nil
+}
+
 // checkAncestors fails if a directory above key could not be restored.
 func (r *restorer) checkAncestors(key string) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, restored := range r.reply.Keys {
-		if restored.Failure != "" && restored.Failure != errMarkerUnknown.Error() && strings.HasSuffix(restored.Key, "/") &&
+		if restored.Failure != "" && restored.Failure != errMarkerUnknown.Error() &&
+			restored.Failure != errInheritanceUnknown.Error() && strings.HasSuffix(restored.Key, "/") &&
 			strings.HasPrefix(key, restored.Key) {
 			return fmt.Errorf("the directory %q could not be restored", restored.Key)
 		}

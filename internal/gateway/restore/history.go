@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -86,29 +87,88 @@ func (r *restorer) isMarkerOpaque(ctx context.Context, prefix string) (bool, err
 }
 
 // findInheritedPermissions returns what key inherited if it was first written at creationTime, or nil if the bucket no
-// longer tells.
+// longer tells. If the bucket leaves several candidates, the result exposes none of them, and isEstimate is set.
 func (r *restorer) findInheritedPermissions(
 	ctx context.Context, key string, creationTime time.Time,
-) (*model.Attributes, error) {
-	atCreation, err := r.inheritFromMarkers(ctx, key, creationTime, creationTime)
-	if err != nil {
-		return nil, err
+) (found *model.Attributes, isEstimate bool, err error) {
+	found, err = r.inheritFromMarkers(ctx, key, creationTime, nil)
+	// A key of an existing bucket is imported at its first use, whose time is unknown.
+	findLaterMarker := func(ctx context.Context, prefix string) (*bucket.Version, error) {
+		return r.findVersionAt(ctx, prefix, r.request.Time)
 	}
-	// A key of an existing bucket is imported at its first use. That time is unknown, so the narrower result counts.
-	atFirstUse, err := r.inheritFromMarkers(ctx, key, creationTime, r.request.Time)
-	if defaults := r.Syncer.GetDefaults(); atCreation == nil || atFirstUse == nil || *atCreation == defaults.File ||
-		*atCreation == defaults.Directory ||
-		!atCreation.IsExposedBy(*atFirstUse) {
-		return atFirstUse, err
+	// A directory keeps its permissions if a client deletes only its marker.
+	findDeletedMarker := func(ctx context.Context, prefix string) (*bucket.Version, error) {
+		return r.findDeletedMarker(ctx, prefix, creationTime)
 	}
-	atCreation.Mode &= atFirstUse.Mode | ^uint32(0o077)
-	return atCreation, nil
+	for index, findMarker := range []markerLookup{findLaterMarker, findDeletedMarker} {
+		var candidate *model.Attributes
+		if err == nil {
+			candidate, err = r.inheritFromMarkers(ctx, key, creationTime, findMarker)
+		}
+		switch {
+		case index == 0 && (found == nil || candidate == nil):
+			found = candidate
+		case found != nil && candidate != nil && *candidate != *found:
+			found, isEstimate = new(found.Intersect(*candidate)), true
+		}
+	}
+	return found, isEstimate, err
 }
 
-// inheritFromMarkers is findInheritedPermissions where a directory without a marker at creationTime has that of
-// importTime.
+// markerLookup returns the marker that stands in for an absent one of prefix, or nil.
+type markerLookup func(ctx context.Context, prefix string) (*bucket.Version, error)
+
+// findDeletedMarker returns the last marker of prefix, if that was deleted before moment and an older key has kept the
+// directory in existence. Otherwise it returns nil.
+func (r *restorer) findDeletedMarker(ctx context.Context, prefix string, moment time.Time) (*bucket.Version, error) {
+	history, err := r.listMarkerVersions(ctx, prefix)
+	isEarlierMarker := func(version bucket.Version) bool {
+		return !version.IsDeleteMarker && !version.LastModified.After(moment)
+	}
+	index := slices.IndexFunc(history, isEarlierMarker)
+	if err != nil || index < 1 || !history[index-1].IsDeleteMarker || history[index-1].LastModified.After(moment) {
+		return nil, err
+	}
+	if hasKey, err := r.hasKeyThroughout(ctx, prefix, history[index-1].LastModified); err != nil || !hasKey {
+		return nil, err
+	}
+	return new(history[index]), nil
+}
+
+// hasKeyThroughout reports whether one of the first keys below prefix existed from before deleteTime until well after
+// it. A recursive delete removes the keys together with the marker.
+func (r *restorer) hasKeyThroughout(ctx context.Context, prefix string, deleteTime time.Time) (bool, error) {
+	if cached, isCached := r.survivalByDelete.Load(markerDelete{prefix, deleteTime}); isCached {
+		return cached.(bool), nil
+	}
+	page, err := r.Bucket.ListVersions(ctx, bucket.VersionsRequest{Prefix: prefix})
+	if err != nil {
+		return false, err
+	}
+	hasKey := page.IsTruncated // Any other key can be such.
+	var removedKey string
+	for _, version := range page.Versions { // Those of one key are newest first.
+		switch {
+		case version.Key == prefix || version.Key == removedKey:
+		case version.IsDeleteMarker && !version.LastModified.After(deleteTime.Add(versionTimeTolerance)):
+			removedKey = version.Key
+		case !version.IsDeleteMarker && !version.LastModified.After(deleteTime):
+			hasKey = true
+		}
+	}
+	r.survivalByDelete.Store(markerDelete{prefix, deleteTime}, hasKey)
+	return hasKey, nil
+}
+
+type markerDelete struct {
+	prefix string
+	time   time.Time
+}
+
+// inheritFromMarkers is findInheritedPermissions for one candidate. findSubstitute, which may be nil, supplies the
+// marker of a directory that had none at creationTime.
 func (r *restorer) inheritFromMarkers(
-	ctx context.Context, key string, creationTime, importTime time.Time,
+	ctx context.Context, key string, creationTime time.Time, findSubstitute markerLookup,
 ) (*model.Attributes, error) {
 	defaults, err := r.findRootDefaults(ctx, creationTime)
 	if err != nil {
@@ -127,8 +187,8 @@ func (r *restorer) inheritFromMarkers(
 			break
 		}
 		marker, err := r.findVersionAt(ctx, prefix, creationTime)
-		if err == nil && marker == nil {
-			marker, err = r.findVersionAt(ctx, prefix, importTime)
+		if err == nil && marker == nil && findSubstitute != nil {
+			marker, err = findSubstitute(ctx, prefix)
 		}
 		if err != nil {
 			return nil, err
@@ -188,9 +248,9 @@ func (r *restorer) findAttributes(
 	if err = r.FetchMetadata(ctx, version); err != nil || admin.FindMissingPermissions(version) == 0 {
 		return nil, nil, err
 	}
-	found, isEstimate, err := r.deriveAttributes(ctx, history, *version)
-	if isEstimate {
-		return found, errPermissionsUnknown, err
+	found, warning, err = r.deriveAttributes(ctx, history, *version)
+	if warning != nil {
+		return found, warning, err
 	}
 	if err != nil || found == nil || strings.HasSuffix(version.Key, "/") {
 		return found, nil, err
@@ -199,31 +259,37 @@ func (r *restorer) findAttributes(
 }
 
 // deriveAttributes is findAttributes for version, the last of history, which lacks permissions. Such an object write
-// keeps those of the file that it replaces. isEstimate is set for a result of estimatePermissions.
+// keeps those of the file that it replaces.
 func (r *restorer) deriveAttributes(
 	ctx context.Context, history []bucket.Version, version bucket.Version,
-) (found *model.Attributes, isEstimate bool, err error) {
+) (found *model.Attributes, warning, err error) {
 	kept, err := r.FindKeptPermissions(ctx, &version, admin.FindMissingPermissions(&version))
 	if err != nil || kept.Missing == 0 {
-		return &kept.Attributes, false, err
+		return &kept.Attributes, nil, err
 	}
 	hasChanged := slices.ContainsFunc(history[:len(history)-1], func(later bucket.Version) bool {
 		err = r.FetchMetadata(ctx, &later)
 		return err != nil || later.IsDeleteMarker || admin.FindMissingPermissions(&later) != protocol.SetPermissions
 	})
 	if err != nil || !hasChanged {
-		return nil, false, err
+		return nil, nil, err
 	}
-	found, err = r.findInheritedPermissions(ctx, version.Key, kept.CreationTime)
-	if isEstimate = err == nil && found == nil && !strings.HasSuffix(version.Key, "/"); isEstimate {
+	found, isEstimate, err := r.findInheritedPermissions(ctx, version.Key, kept.CreationTime)
+	if err == nil && found == nil && !strings.HasSuffix(version.Key, "/") {
 		found, err = r.estimatePermissions(ctx, history)
+		warning = errPermissionsUnknown
+	} else if isEstimate {
+		warning = errInheritanceUnknown
 	}
 	if found == nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	kept.Missing.Copy(&kept.Attributes, found)
-	return &kept.Attributes, isEstimate, err
+	return &kept.Attributes, warning, err
 }
+
+var errInheritanceUnknown = errors.New("the key is restored with the narrowest permissions that it can have " +
+	"inherited, because its directory has had several: check its owner and mode")
 
 // estimatePermissions returns the last permissions that history stores, or else those of a new file in its directory.
 // Both can have been opened since the last version of history, so only the owner keeps any access.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/restore"
 	"duplexfs.dev/duplexfs/internal/testing/admintest"
 )
@@ -33,6 +34,7 @@ func TestRestoreUsesTheFormerPermissionsOfTheRoot(t *testing.T) {
 func TestRestoreKeepsTheInheritedPermissionsOfAMovedDirectory(t *testing.T) {
 	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
 	f.RunScript(0, "mkdir -m 755 archive; mkdir -m 700 inbox; chown 1001:1001 inbox")
+	f.MarkTime()
 	f.PutObject("inbox/case/scan", "private")
 	f.RequireCommand("sync", "/")
 	f.RunScript(0, "echo private >inbox/case/notes; mv inbox/case archive")
@@ -58,6 +60,7 @@ func TestRestoreIgnoresAWiderMarkerThatFollowedTheFile(t *testing.T) {
 func TestSecondRestoreAfterAChmodOfTheDirectoryChangesNothing(t *testing.T) {
 	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
 	f.RunScript(0, "mkdir -m 700 inbox")
+	f.MarkTime()
 	first := f.PutObject("inbox/scan", "first")
 	f.PutObject("inbox/scan", "second")
 	arguments := []string{"restore", "inbox/scan", "--version", string(first.Version)}
@@ -66,4 +69,31 @@ func TestSecondRestoreAfterAChmodOfTheDirectoryChangesNothing(t *testing.T) {
 	f.RequireCommand("drain")
 	require.Empty(t, admintest.GetReport[restore.Report](f, arguments...).Keys)
 	f.RequirePermissions(map[string]string{"inbox/scan": "0 600"})
+}
+
+func TestRestoreReportsAnUploadWhoseDirectoryHasHadTwoOwners(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+	f.PutObject("inbox/scan", "uploaded")
+	f.MarkTime()
+	f.RunScript(0, "ls -l inbox; chown 1002:1002 inbox")
+	moment := f.MarkTime()
+	f.RunScript(0, "rm inbox/scan")
+	output, err := f.RunCommand("restore", "/", "--at", moment)
+	require.Error(t, err)
+	require.Contains(t, output+err.Error(), "its directory has had several")
+	f.RequirePermissions(map[string]string{"inbox/scan": "0 644"})
+}
+
+func TestRestoreKeepsADirectoryPrivateWhoseMarkerAClientHadDeleted(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+	f.RunScript(0, "mkdir -m 700 inbox")
+	f.MarkTime()
+	f.PutObject("inbox/scan", "uploaded")
+	f.MarkTime()
+	_, err := f.Bucket.Delete(t.Context(), "inbox/", bucket.Condition{Unconditional: true})
+	require.NoError(t, err)
+	moment := f.MarkTime()
+	f.RunScript(0, "chown 1001 inbox")
+	f.RequireCommand("restore", "inbox", "--at", moment)
+	f.RequirePermissions(map[string]string{"inbox": "0 700"})
 }

@@ -28,6 +28,8 @@ type restorer struct {
 	operator string
 
 	markerVersionsByPrefix, replacedMarkersByPrefix sync.Map
+	// survivalByDelete caches hasKeyThroughout for each markerDelete.
+	survivalByDelete sync.Map
 
 	mutex sync.Mutex
 	reply restoreReply

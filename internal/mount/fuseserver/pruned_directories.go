@@ -104,6 +104,9 @@ func (s *server) followDirectory(id uint64, creator *fuse.InHeader) error {
 		return errPruned
 	}
 	s.replaceDirectory(&lost, location, &stat)
+	if creator != nil && getPermissions(stat.Attributes) != getPermissions(lost.stat.Attributes) {
+		return s.checkAccess(creator, stat.Attributes, fuse.W_OK|fuse.X_OK) // The kernel has checked the former ones.
+	}
 	return nil
 }
 
@@ -134,6 +137,7 @@ func (s *server) lookupOrRestore(lost *nodeView, location model.Location, creato
 	if refusal == nil {
 		stat, err := s.session.CreateEntry(newCaller(creator, 0), &protocol.CreateRequest{
 			Location: location, Kind: model.KindDirectory, Attributes: lost.stat.Attributes, RestoresDirectory: true,
+			FormerDirectory: lost.stat.Inode,
 		})
 		if !status.Is(err, status.AlreadyExists) {
 			return stat, err

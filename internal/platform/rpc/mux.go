@@ -27,6 +27,8 @@ type Mux struct {
 	refusal   atomic.Pointer[error]
 	// confirmClock is the argument of SetClockCheck.
 	confirmClock atomic.Pointer[func()]
+	// checkCaller is the argument of SetCallerCheck.
+	checkCaller atomic.Pointer[func(context.Context, pki.Identity) error]
 }
 
 type handler struct {
@@ -64,6 +66,11 @@ func Handle[Request, Response any](mux *Mux, method Method[Request, Response], r
 			return wire.AsMessage(response), nil
 		},
 	})
+}
+
+// SetCallerCheck makes check precede each call. It may wait, and its error is that of the call.
+func (m *Mux) SetCallerCheck(check func(context.Context, pki.Identity) error) {
+	m.checkCaller.Store(&check)
 }
 
 // LimitHostConcurrency lets each host run at most limit calls of the registered method id at a time.

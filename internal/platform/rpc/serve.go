@@ -81,6 +81,9 @@ func (c *Conn) serveRequest(request *servedRequest) {
 	if err == nil {
 		err = c.mux.getRefusal(handler)
 	}
+	if check := c.mux.checkCaller.Load(); err == nil && check != nil {
+		err = (*check)(request, c.identity)
+	}
 	if err == nil && c.identity.Role == pki.RoleHost && handler.hostConcurrency.Load() > 0 {
 		var slot <-chan struct{}
 		if slot, err = c.account.acquireSlot(request, handler, int(handler.hostConcurrency.Load())); err == nil {

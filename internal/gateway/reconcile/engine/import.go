@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -206,10 +207,19 @@ func (e *Engine) deliverVersion(
 			return err
 		}
 		request.StoredPermissions = e.getStoredPermissions(request, object)
-		if err := e.addSkippedPermissions(ctx, request, object, state); err != nil {
-			return err
+		if isMarker(object) {
+			request.GatewayWriteTime = convertStoreTime(object.LastModified, time.Since(e.Store.GetTime())).UnixNano()
 		}
-		err = e.addFormerPermissions(ctx, request, object, state)
+		err = e.omitRepeatedPermissions(ctx, request, object, state)
+		if err == nil {
+			err = e.addSkippedPermissions(ctx, request, object, state)
+		}
+		if err == nil {
+			err = e.addFormerPermissions(ctx, request, object, state)
+		}
+		if err == nil {
+			err = e.describeBuriedChange(ctx, request, object)
+		}
 		if err == nil {
 			err = e.describeMarker(ctx, request, object)
 		}

@@ -53,7 +53,7 @@ func (e *Engine) storeRetainedCopy(ctx context.Context, record *namespace.Retain
 	source := &record.Source
 	err := e.readUnknownPermissions(ctx, source)
 	if err == nil {
-		err = restrictToDirectories(ctx, record, lookupName)
+		err = e.restrictToDirectories(ctx, record, lookupName)
 	}
 	if err == nil {
 		err = e.addOriginalVersions(ctx, source)
@@ -164,33 +164,51 @@ func (e *Engine) readUnknownPermissions(ctx context.Context, source *namespace.E
 	return err
 }
 
-// restrictToDirectories removes from record the access that the directories on its original path deny, since they do
-// not protect the copy. If that path no longer leads to its directory, or lookupName is nil, they are unknown.
-func restrictToDirectories(ctx context.Context, record *namespace.RetainedCopy, lookupName NameLookup) error {
+// restrictToDirectories removes from record the access that the directories above its source deny, since they do not
+// protect the copy. They are unknown if lookupName is nil, or its directory has been removed.
+func (e *Engine) restrictToDirectories(
+	ctx context.Context, record *namespace.RetainedCopy, lookupName NameLookup,
+) error {
 	attributes := &record.Source.Snapshot.Stat.Attributes
 	attributes.Mode &= 0o777
-	prefix, _ := keymap.SplitKey(record.Conflict.OriginalPath)
-	location, names := model.RootRef.Location, keymap.EncodePrefix(prefix)
-	for lookupName != nil {
-		stat, err := lookupName(ctx, location)
-		if IgnoreStale(err) != nil {
-			return err
-		}
-		isKnown := stat.PermissionSource == model.PermissionsOwn || stat.PermissionSource == model.PermissionsInherited
-		if stat.Kind != model.KindDirectory || !isKnown {
-			break
-		}
-		restrictToDirectory(attributes, stat.Attributes)
-		if len(names) == 0 && stat.Inode == record.Directory {
-			return nil
-		}
-		if len(names) == 0 {
-			break
-		}
-		location, names = model.Location{Directory: stat.Inode, Name: names[0]}, names[1:]
+	if lookupName == nil {
+		record.Source.RestrictToWriter()
+		return nil
 	}
-	record.Source.RestrictToWriter()
-	return nil
+	prefix, _ := keymap.SplitKey(record.Conflict.OriginalPath)
+	isFound, err := restrictToPath(ctx, attributes, prefix, record.Directory, lookupName)
+	if err != nil || isFound {
+		return err
+	}
+	// The directory has moved, and can have left one that was private.
+	attributes.Mode &= ownerModeMask
+	directory, err := e.GetCurrentDirectory(ctx, record.Directory)
+	if err == nil {
+		isFound, err = restrictToPath(ctx, attributes, directory.Prefix, record.Directory, lookupName)
+	}
+	if !isFound {
+		record.Source.RestrictToWriter()
+	}
+	return IgnoreStale(err)
+}
+
+// restrictToPath applies restrictToDirectory to file for each directory on the path to prefix, as far as that exists.
+// It reports whether the path leads to directory id.
+func restrictToPath(
+	ctx context.Context, file *model.Attributes, prefix string, id model.InodeID, lookupName NameLookup,
+) (isFound bool, _ error) {
+	for location, names := model.RootRef.Location, keymap.EncodePrefix(prefix); ; names = names[1:] {
+		stat, err := lookupName(ctx, location)
+		isKnown := stat.PermissionSource == model.PermissionsOwn || stat.PermissionSource == model.PermissionsInherited
+		if err != nil || stat.Kind != model.KindDirectory || !isKnown {
+			return false, IgnoreStale(err)
+		}
+		restrictToDirectory(file, stat.Attributes)
+		if len(names) == 0 {
+			return stat.Inode == id, nil
+		}
+		location = model.Location{Directory: stat.Inode, Name: names[0]}
+	}
 }
 
 // restrictToDirectory removes from file the access of each class of users that cannot all search directory.

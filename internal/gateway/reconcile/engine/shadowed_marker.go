@@ -13,14 +13,11 @@ import (
 // All empty markers have one ETag, so the condition of an export passes over a marker that is not imported yet. The
 // audit merges the permissions of the two. See journal/bugs/marker-below-an-export.md.
 
-// maxLaterMarkerCount bounds the HEAD requests for the versions above a shadowed marker.
-const maxLaterMarkerCount = 64
-
 // describeShadowedMarker completes request, the import of marker with keytable.ImportShadowed.
 func (e *Engine) describeShadowedMarker(ctx context.Context, request *keytable.Import, marker *bucket.Object) error {
 	shadowed := &keytable.ShadowedMarker{}
 	request.Shadowed = shadowed
-	later, err := e.headLaterMarkers(ctx, marker)
+	later, err := e.headLaterVersions(ctx, marker)
 	if err != nil || later == nil {
 		return err
 	}
@@ -66,19 +63,20 @@ func selectChangedPermissions(previous, current *model.Attributes) protocol.Attr
 	return protocol.SetPermissions &^ protocol.SetPermissions.SelectUnchanged(previous, current)
 }
 
-// headLaterMarkers returns the versions above marker, oldest first. It returns nil unless all are readable markers.
-func (e *Engine) headLaterMarkers(ctx context.Context, marker *bucket.Object) (later []*bucket.Object, _ error) {
-	history, err := e.readHistory(ctx, marker.Key, marker.Version)
-	count := findHistoryIndex(history, marker.Version)
-	if err != nil || count < 0 || count > maxLaterMarkerCount {
+// headLaterVersions returns the versions above object, oldest first. It returns nil unless all are readable, and are
+// markers exactly if object is one.
+func (e *Engine) headLaterVersions(ctx context.Context, object *bucket.Object) (later []*bucket.Object, _ error) {
+	history, err := e.readHistory(ctx, object.Key, object.Version)
+	count := findHistoryIndex(history, object.Version)
+	if err != nil || count < 0 || count > maxExaminedVersionCount {
 		return nil, err
 	}
 	for _, item := range slices.Backward(history[:count]) {
 		if item.isMarker {
 			return nil, nil
 		}
-		version, err := e.headListedObject(ctx, marker.Key, item.ID)
-		if version == nil || version.Refusal != nil || !isMarker(version) {
+		version, err := e.headListedObject(ctx, object.Key, item.ID)
+		if version == nil || version.Refusal != nil || isMarker(version) != isMarker(object) {
 			return nil, err
 		}
 		later = append(later, version)

@@ -33,7 +33,7 @@ type PermissionCheck struct {
 	*Engine
 	// IsLocal stops at subdirectories with their own permissions, which a change above them does not affect.
 	IsLocal bool
-	// OnlyExposed skips a file that a new cluster would not expose.
+	// OnlyExposed skips a file that a new cluster would not expose, and a directory that has only inherited.
 	OnlyExposed bool
 
 	pending pendingExports
@@ -87,6 +87,24 @@ func (c *PermissionCheck) CheckPath(ctx context.Context, id model.InodeID) (Defa
 	}
 }
 
+// ProtectDirectory schedules a marker for directory id if it has none, and would inherit permissions that expose it.
+func (e *Engine) ProtectDirectory(ctx context.Context, id model.InodeID) error {
+	directory, err := e.GetCurrentDirectory(ctx, id)
+	if err != nil {
+		return IgnoreStale(err)
+	}
+	defaults, _, err := e.findDefaults(ctx, getParentPrefix(directory.Prefix), e.LookupName)
+	if err != nil {
+		return err
+	}
+	entry, err := e.GetSummary(ctx, directory.Location)
+	if entry == nil || entry.Stat.Inode != id || entry.NeedsMetadata ||
+		!entry.Stat.Attributes.IsExposedBy(defaults.Directory) {
+		return IgnoreStale(err)
+	}
+	return IgnoreStale((&PermissionCheck{Engine: e}).scheduleMarker(ctx, entry))
+}
+
 func (c *PermissionCheck) checkDirectory(
 	ctx context.Context, directory inheritingDirectory,
 ) (children []inheritingDirectory, err error) {
@@ -117,7 +135,7 @@ func (c *PermissionCheck) checkDirectory(
 			if c.IsLocal && defaults.exposesUnexportedChange(entry) {
 				c.pending.addExport(makePendingExport(entry))
 			}
-			if defaults.NeedsProtection(entry) || !c.OnlyExposed && defaults.needsStoredPermissions(entry) {
+			if defaults.NeedsProtection(entry) || !c.OnlyExposed && defaults.WouldChange(entry) {
 				if isDirectory && entry.Stat.Attributes.IsExposedBy(defaults.Directory) {
 					exposedDirectories = append(exposedDirectories, entry.Stat.Inode)
 				}
@@ -150,18 +168,27 @@ func (c *PermissionCheck) selectUnread(entries []bucketsync.EntrySummary, defaul
 	})
 }
 
-// needsStoredPermissions reports whether entry must not get d from a new cluster, unless it is known to have its
-// permissions in its object. One that has inherited may inherit again if that does not expose it, so that
-// a chown of one directory does not rewrite every object below it.
-func (d Defaults) needsStoredPermissions(entry *bucketsync.EntrySummary) bool {
-	current, inherited := entry.Stat.Attributes.GetPermissions(), d.Directory
-	if entry.Stat.Kind != model.KindDirectory {
-		if inherited = d.File; entry.Sync.Source == nil || isEditedByHost(entry) || entry.Sync.HasStatedPermissions {
-			return false
-		}
+// WouldChange reports whether a new cluster with d would give entry other permissions, unless its object has them.
+func (d Defaults) WouldChange(entry *bucketsync.EntrySummary) bool {
+	isFile := entry.Stat.Kind != model.KindDirectory
+	if isFile && (entry.Sync.Source == nil || isEditedByHost(entry) || entry.Sync.HasStatedPermissions) {
+		return false
 	}
+	return !entry.NeedsMetadata && entry.Stat.Attributes.GetPermissions() != d.getPermissions(entry.Stat.Kind)
+}
+
+func (d Defaults) getPermissions(kind model.Kind) model.Attributes {
+	if kind == model.KindDirectory {
+		return d.Directory
+	}
+	return d.File
+}
+
+// needsStoredPermissions is WouldChange, but lets an entry that has inherited inherit again if that does not expose it.
+// So a chown of one directory does not at once write a record for every object below it.
+func (d Defaults) needsStoredPermissions(entry *bucketsync.EntrySummary) bool {
 	isKept := entry.Stat.PermissionSource == model.PermissionsOwn || entry.Sync.HasUnreadPredecessor
-	return !entry.NeedsMetadata && current != inherited && (isKept || current.IsExposedBy(inherited))
+	return d.WouldChange(entry) && (isKept || entry.Stat.Attributes.IsExposedBy(d.getPermissions(entry.Stat.Kind)))
 }
 
 // isEditedByHost reports whether entry has a change whose export stores its permissions. A rename is none, since it can

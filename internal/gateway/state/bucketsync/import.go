@@ -80,6 +80,7 @@ func importVersion(
 		entry.Sync.FormerSource = formerSource
 		namespace.PutEntry(txn, entry)
 		entry.SettleImportedPermissions(txn, directory, supersededMask)
+		correctRepeatedPermissions(txn, directory, entry, request)
 	}
 	return true
 }
@@ -231,6 +232,7 @@ func recoverVersion(
 	if restoreBelowPermissionCopy(txn, directory, location, entry, request) {
 		return
 	}
+	applyBuriedChange(txn, directory, entry, request.BuriedChange)
 	attributes, _ := resolveImportedAttributes(txn, directory, location, entry, request)
 	namespace.PreserveNoncurrentVersion(txn, directory, location, attributes, request)
 }

@@ -24,6 +24,7 @@ func importMarker(txn *statemachine.Txn, directory *namespace.Directory, request
 	if !exists {
 		namespace.DeleteEntry(txn, marker)
 		namespace.QueueEmptyCheck(txn, directory.ID, namespace.ObjectSide)
+		txn.Emit(namespace.MarkerDeleted{Directory: directory.ID})
 		return
 	}
 	metadata := describeMarker(txn, directory, request)
@@ -56,6 +57,9 @@ func describeMarker(
 	}
 	if txn.ClusterVersion != 1 { // version 1 sent no Correction
 		metadata.WriteTime = request.WriteTime
+	}
+	if txn.ClusterVersion >= 5 && request.GatewayWriteTime != 0 { // A Correction compares it with times of commands.
+		metadata.WriteTime = request.GatewayWriteTime
 	}
 	if txn.ClusterVersion >= 4 {
 		age := request.StoreTime - request.WriteTime - int64(namespace.WriteTimeResolution)

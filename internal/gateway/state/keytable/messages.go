@@ -9,6 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple BuriedChange
 //msgp:vartuple KeyQuery RecordReply Transition LateWrite Outcome TransitionBatch TransitionResults Import ImportBatch
 //msgp:vartuple ImportResult ImportResults Export ExportBatch Notice NoticeBatch MarkQuery KeyList RangeQuery KeyVersion
 //msgp:vartuple RangeReply Reclamation PrefixPage Statistics SkippedVersions DirectWrite ShadowedMarker
@@ -179,6 +180,21 @@ type Import struct {
 	Shadowed *ShadowedMarker
 	// HasDirectoryRecord means that a former cluster's directory record has restricted the Attributes of a marker.
 	HasDirectoryRecord bool
+	// GatewayWriteTime does not follow WriteTime, and is on the gateways' wall clock. It is 0 unless Version is a marker.
+	GatewayWriteTime int64
+	// RepeatedPermissions, if set, are those that Version states. Missing has those of them that it only repeats.
+	RepeatedPermissions *model.Attributes
+	// BuriedChange is set for a file with ImportShadowed whose version has changed only the permissions.
+	BuriedChange *BuriedChange
+}
+
+// BuriedChange is an object client's change of permissions that an export has overwritten unknowingly.
+type BuriedChange struct {
+	// Base has the permissions of the version that the export meant to replace.
+	Base model.Attributes
+	// Mask selects the Attributes that differ from Base, and that no later object write has stated.
+	Mask       protocol.AttributeMask
+	Attributes model.Attributes
 }
 
 // ShadowedMarker has what the merge of an object client's marker with the export above it needs.

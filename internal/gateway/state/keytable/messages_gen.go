@@ -10,6 +10,80 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BuriedChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Base.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Base")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Mask))
+	o, err = z.Attributes.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Attributes")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BuriedChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Base.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Base")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mask")
+				return
+			}
+			z.Mask = protocol.AttributeMask(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Attributes.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attributes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BuriedChange) Msgsize() (s int) {
+	s = 1 + z.Base.Msgsize() + msgp.Uint8Size + z.Attributes.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DirectWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -353,8 +427,8 @@ func (z *ExportBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
@@ -430,6 +504,33 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint8(o, uint8(z.Shadowed.Changed))
 	}
 	o = msgp.AppendBool(o, z.HasDirectoryRecord)
+	o = msgp.AppendInt64(o, z.GatewayWriteTime)
+	if z.RepeatedPermissions == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.RepeatedPermissions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "RepeatedPermissions")
+			return
+		}
+	}
+	if z.BuriedChange == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.BuriedChange.Base.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "BuriedChange", "Base")
+			return
+		}
+		o = msgp.AppendUint8(o, uint8(z.BuriedChange.Mask))
+		o, err = z.BuriedChange.Attributes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "BuriedChange", "Attributes")
+			return
+		}
+	}
 	return
 }
 
@@ -758,6 +859,90 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.GatewayWriteTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GatewayWriteTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.RepeatedPermissions = nil
+		} else {
+			if z.RepeatedPermissions == nil {
+				z.RepeatedPermissions = new(model.Attributes)
+			}
+			bts, err = z.RepeatedPermissions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RepeatedPermissions")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.BuriedChange = nil
+		} else {
+			if z.BuriedChange == nil {
+				z.BuriedChange = new(BuriedChange)
+			}
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BuriedChange")
+				return
+			}
+			for zb0009 > 0 {
+				bts, err = z.BuriedChange.Base.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BuriedChange", "Base")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				{
+					var zb0010 uint8
+					zb0010, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "BuriedChange", "Mask")
+						return
+					}
+					z.BuriedChange.Mask = protocol.AttributeMask(zb0010)
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				bts, err = z.BuriedChange.Attributes.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BuriedChange", "Attributes")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -796,7 +981,17 @@ func (z *Import) Msgsize() (s int) {
 		}
 		s += msgp.Uint8Size
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size
+	if z.RepeatedPermissions == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.RepeatedPermissions.Msgsize()
+	}
+	if z.BuriedChange == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.BuriedChange.Base.Msgsize() + msgp.Uint8Size + z.BuriedChange.Attributes.Msgsize()
+	}
 	return
 }
 

@@ -127,6 +127,7 @@ func DeleteEntry(txn *statemachine.Txn, entry *Entry) {
 	entry.forwardPredecessors(txn)
 	entry.recordLastPermissions(txn)
 	entry.recordWritableDirectory(txn)
+	entry.recordRemovedDirectory(txn)
 	txn.Delete(MakeEntryKey(entry.location))
 	updateIndex(txn, tableExtents, entry.location, &entry.HasSeparateExtents, false)
 	updateIndexes(txn, entry, entryIndexes{})

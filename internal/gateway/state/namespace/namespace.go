@@ -152,6 +152,7 @@ func Register(registry *statemachine.Registry) {
 	ScanDirectory.Handle(registry, scanDirectory)
 	GetDirectory.Handle(registry, describeDirectory)
 	FindRetiredObject.Handle(registry, findRetiredObject)
+	GetRemovedDirectory.Handle(registry, getRemovedDirectory)
 	RetainObject.Handle(registry, retainObject)
 	AwaitResult.Handle(registry, awaitResult)
 	AwaitLock.Handle(registry, awaitLock)

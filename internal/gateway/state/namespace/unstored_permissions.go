@@ -43,3 +43,7 @@ func (e *Entry) ReportInheritanceChange(txn *statemachine.Txn, previous model.At
 		txn.Emit(InheritanceChanged{e.Stat.Inode})
 	}
 }
+
+// MarkerDeleted is the event emitted when an object client has deleted the marker of Directory, which keeps its
+// permissions as long as it has an entry.
+type MarkerDeleted struct{ Directory model.InodeID }
