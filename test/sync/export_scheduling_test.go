@@ -150,9 +150,9 @@ func waitForFirstRequest(f *e2e.Fixture, countRequests func() int) {
 
 func TestBacklogOfLargeFilesSlowsOnlyTheirWriters(t *testing.T) {
 	f := e2e.FillLargeFileBacklog(t, 2)
+	require.NoError(t, e2e.SaveLargeFile(f.Hosts[1], "other"))
 	f.Hosts[0].MustWriteFile("small", "content")
 	f.WaitForObject("small", "content")
-	require.NoError(t, e2e.SaveLargeFile(f.Hosts[1], "other"))
 }
 
 func TestUploadOfRemovedContentIsAborted(t *testing.T) {

@@ -42,6 +42,9 @@ const (
 	// minCongestedCount congested reads in one interval start or widen a limit. Amazon S3 also refuses single requests
 	// at any rate.
 	minCongestedCount = 8
+	// maxSlowShare is the share of slow reads in an interval up to which the store only has outliers.
+	maxSlowShare        = 0.25
+	maxConcurrencyShift = 5
 	// maxThrottledShare is the share of throttled reads in an interval up to which the rate grows.
 	maxThrottledShare = 0.05
 	// The nth such interval in sequence multiplies the rate by 1 + n * readGrowthStep: a hundredfold within 4 s.
@@ -58,18 +61,21 @@ var readPolicies = [priorityCount]struct {
 	// A read is sent while the rate of all priorities is below maxFactor times the accepted rate, or that of its own
 	// priority is below reservedFactor times it. A maxFactor above 1 tolerates refusals that no lower rate would prevent.
 	maxFactor, reservedFactor float64
-	// maxConcurrency gives a store that is merely slow shorter queues. Worker pools bound PrioritySync.
+	// maxConcurrency applies after an interval beyond maxSlowShare, and shortens the queues of such a store. It doubles
+	// with each other interval. Worker pools bound PrioritySync.
 	maxConcurrency int
 }{
-	PrioritySync:       {1.5, 0, 1 << 30},
+	PrioritySync:       {1.5, 0, 1 << 20},
 	PriorityLookup:     {1.2, 0.25, 256},
 	PriorityBackground: {0.9, 0.02, 32},
 }
 
-var readWaitSeconds = promauto.NewCounter(prometheus.CounterOpts{
+var priorityNames = [priorityCount]string{"sync", "lookup", "background"}
+
+var readWaitSeconds = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "duplexfs_bucket_read_wait_seconds_total",
 	Help: "Time for which reads were delayed because the store throttled them or answered slowly.",
-})
+}, []string{"priority"})
 
 type readPriorityKey struct{}
 
@@ -97,8 +103,10 @@ type readLimiter struct {
 	// the store has throttled an interval.
 	acceptedRate      float64
 	calmIntervalCount int
-	queues            [priorityCount]readQueue
-	sample            readSample
+	// concurrencyShift is the number of times that each maxConcurrency has doubled.
+	concurrencyShift int
+	queues           [priorityCount]readQueue
+	sample           readSample
 
 	permitTime, congestionTime time.Time
 }
@@ -186,7 +194,8 @@ func (l *readLimiter) awaitPermit(ctx context.Context, key string) (*readQueue, 
 	if !l.isRunning.Load() {
 		return nil, nil
 	}
-	queue := &l.queues[getReadPriority(ctx)]
+	priority := getReadPriority(ctx)
+	queue := &l.queues[priority]
 	l.mutex.Lock()
 	if !l.scope.containsKey(key) {
 		l.mutex.Unlock()
@@ -195,12 +204,16 @@ func (l *readLimiter) awaitPermit(ctx context.Context, key string) (*readQueue, 
 	granted, startTime := make(chan struct{}), time.Now()
 	waiter := queue.waiters.PushBack(granted)
 	l.grantPermits()
+	isWaiting := queue.waiters.Len() > 0
 	l.mutex.Unlock()
+	if !isWaiting {
+		return queue, nil
+	}
 	select {
 	case <-granted:
 	case <-ctx.Done():
 	}
-	readWaitSeconds.Add(time.Since(startTime).Seconds())
+	readWaitSeconds.WithLabelValues(priorityNames[priority]).Add(time.Since(startTime).Seconds())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	select {
@@ -225,7 +238,7 @@ func (l *readLimiter) releasePermit(queue *readQueue) {
 func (l *readLimiter) grantPermits() {
 	for priority := range priorityCount {
 		queue := &l.queues[priority]
-		for queue.waiters.Len() > 0 && queue.runningCount < readPolicies[priority].maxConcurrency &&
+		for queue.waiters.Len() > 0 && queue.runningCount < readPolicies[priority].maxConcurrency<<l.concurrencyShift &&
 			max(queue.sharedPermits, queue.reservedPermits) >= 1 {
 			close(queue.waiters.Remove(queue.waiters.Front()).(chan struct{}))
 			queue.runningCount++
@@ -304,11 +317,16 @@ func (l *readLimiter) finishInterval(now time.Time) {
 	l.sample = readSample{startTime: now}
 	measuredRate := float64(sample.acceptedCount) / now.Sub(sample.startTime).Seconds()
 	readCount := float64(sample.acceptedCount + sample.throttledCount)
+	if float64(sample.congestedCount-sample.throttledCount) > maxSlowShare*readCount {
+		l.concurrencyShift = 0
+	} else if readCount > 0 {
+		l.concurrencyShift = min(l.concurrencyShift+1, maxConcurrencyShift)
+	}
 	switch {
 	case sample.outsideCount >= minCongestedCount:
 		// The rate of a narrower scope says nothing about this one, so the next interval measures it.
 		l.scope.addKey(sample.outsideScope.prefix)
-		l.acceptedRate, l.congestionTime = maxReadRate, now
+		l.acceptedRate, l.concurrencyShift, l.congestionTime = maxReadRate, maxConcurrencyShift, now
 	case float64(sample.throttledCount) > maxThrottledShare*readCount:
 		l.acceptedRate, l.calmIntervalCount, l.congestionTime = measuredRate, 0, now
 	default:

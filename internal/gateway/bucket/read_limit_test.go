@@ -151,6 +151,15 @@ func TestSlowStoreGetsFewConcurrentChecks(t *testing.T) {
 	})
 }
 
+func TestSlowOutliersDoNotLimitChecks(t *testing.T) {
+	runReadSimulation(t, func(t *testing.T, s *readSimulation) {
+		accepted, _ := measureRates(
+			s.startReaders(100, PrioritySync, "claims/", time.Second, acceptRead),
+			s.startReaders(200, PriorityBackground, "claims/", 40*time.Millisecond, acceptRead))
+		require.InDelta(t, 5000, accepted[1], 50)
+	})
+}
+
 func TestReadWaitsForAPermitAndABareStatus503CountsAsThrottling(t *testing.T) {
 	client, _ := openMockClient(t, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.WriteHeader(http.StatusServiceUnavailable)

@@ -176,20 +176,19 @@ func (b *Backlog) GetQueueTime(class SizeClass) time.Duration {
 	return c.getQueueTime()
 }
 
-// hasCapacity multiplies the bounds by factor.
-func (c *classBacklog) hasCapacity(factor uint64) bool {
+func (c *classBacklog) hasCapacity() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.getQueueTime() > time.Duration(factor)*maxQueueTime {
+	if c.getQueueTime() > maxQueueTime {
 		return false
 	}
-	return c.cost/factor < c.minCapacity || float64(c.cost/factor) < c.getExportedCost(time.Now())
+	return c.cost < c.minCapacity || float64(c.cost) < c.getExportedCost(time.Now())
 }
 
 // HasCapacity reports whether the save of a file of fileSize bytes may proceed without AwaitCapacity.
 func (b *Backlog) HasCapacity(fileSize uint64) bool {
 	c := &b.classes[Classify(fileSize)]
-	return len(c.firstWaiter) == 0 && c.hasCapacity(1)
+	return len(c.firstWaiter) == 0 && c.hasCapacity()
 }
 
 // AwaitCapacity admits the saves of each class and host in FIFO order. It fails with status.Unavailable if ctx ends.
@@ -212,27 +211,19 @@ func (b *Backlog) AwaitThrottledCapacity(ctx context.Context, host string) error
 func (c *classBacklog) awaitCapacity(ctx context.Context, hostName string, cost uint64) bool {
 	host, isNew := c.addWaiter(hostName)
 	defer c.removeWaiter(host)
-	if isNew && c.reserveCapacity(cost, reserveFactor) {
+	if isNew && c.useReserve(host, cost) {
 		return true
 	}
 	defer acquireLock(ctx, host.firstWaiter)()
 	defer acquireLock(ctx, c.firstWaiter)()
 	for err := ctx.Err(); err == nil; err = clock.Sleep(ctx, pollInterval) {
-		if c.reserveCapacity(cost, 1) {
+		if c.hasCapacity() {
+			// Without a reservation, all waiters would be admitted before the first export is queued.
+			var reservation Export
+			c.addExport(&reservation, cost, false)
+			time.AfterFunc(reservationTime, func() { reservation.Remove(false) })
 			return true
 		}
 	}
 	return false
-}
-
-// reserveCapacity is hasCapacity with a reservation, without which all waiters would be admitted before the first
-// export is queued.
-func (c *classBacklog) reserveCapacity(cost, factor uint64) bool {
-	if !c.hasCapacity(factor) {
-		return false
-	}
-	var reservation Export
-	c.addExport(&reservation, cost, false)
-	time.AfterFunc(reservationTime, func() { reservation.Remove(false) })
-	return true
 }

@@ -10,8 +10,8 @@ import (
 // and one that has not waited recently may use a reserve beyond the capacity.
 
 const (
-	// reserveFactor multiplies the bounds of a backlog for such a host.
-	reserveFactor = 2
+	// maxReserveQueueTime replaces maxQueueTime for such a host.
+	maxReserveQueueTime = 2 * maxQueueTime
 	// hostMemoryTime is how long a wait counts as recent.
 	hostMemoryTime = 30 * time.Second
 )
@@ -23,6 +23,9 @@ type waitingHost struct {
 	waiterCount int
 	// lastTime is the end of its last wait.
 	lastTime time.Time
+	// reserveCost is that of the save with which it has used the reserve at reserveTime.
+	reserveCost uint64
+	reserveTime time.Time
 }
 
 // addWaiter also reports whether name has no other current or recent wait. removeWaiter must follow.
@@ -40,6 +43,23 @@ func (c *classBacklog) addWaiter(name string) (host *waitingHost, isNew bool) {
 	}
 	host.waiterCount++
 	return host, isNew
+}
+
+// useReserve admits up to minCapacity within hostMemoryTime, however far other saves have exceeded the capacity.
+func (c *classBacklog) useReserve(host *waitingHost, cost uint64) (isAdmitted bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var usedCost uint64
+	for _, other := range c.hosts {
+		if time.Since(other.reserveTime) < hostMemoryTime {
+			usedCost += other.reserveCost
+		}
+	}
+	if usedCost >= c.minCapacity || c.getQueueTime() > maxReserveQueueTime {
+		return false
+	}
+	host.reserveCost, host.reserveTime = cost, time.Now()
+	return true
 }
 
 func (c *classBacklog) removeWaiter(host *waitingHost) {
