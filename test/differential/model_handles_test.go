@@ -78,6 +78,9 @@ type handle struct {
 	openTime, advanceTime int
 	// isInRewrite lasts from an open with O_TRUNC until the first save. Any other save is an edit in place.
 	isInRewrite bool
+	// inherited is the handle whose unsaved changes the open has read, and inheritedRevision what it had then.
+	inherited         *handle
+	inheritedRevision revision
 	// openThread has made the open.
 	openThread int
 	// mayHaveEndedRewrite follows a truncation by path of the opener, which can count as a save of the handle.
@@ -261,7 +264,31 @@ func (m *model) canMergeWithNewer(h *handle) bool {
 	return !hasEdit || !hasUnlockedSave
 }
 
+// inheritChanges follows the open of h. Its process reads the unsaved changes of a descriptor that it has inherited.
+func (m *model) inheritChanges(h *handle) {
+	for _, other := range h.file.handles {
+		hasChanges := other.written != 0 || other.isResized && !h.isWritable()
+		if !hasChanges || other.opener == m.caller || !m.caller.hasHandle(other) || other == h.findVisibleWriter() {
+			continue
+		}
+		// Which of two does it read? Can it read changes that will lose a race?
+		m.rejectIf(h.inherited != nil || other.isStale() || other.truncator != nil || h.findVisibleWriter() != nil)
+		h.inherited, h.inheritedRevision = other, other.revision
+	}
+}
+
+// readInheritedChanges predicts a read of h only until the inherited handle changes or is saved.
+func (m *model) readInheritedChanges(h *handle) prediction {
+	other, seen := h.inherited, &h.inheritedRevision
+	m.rejectIf(other.base != h.base || other.isStale() || !other.isDirty() || len(other.changes) != len(seen.changes) ||
+		m.mayHoldLock(h))
+	return prediction{local: h.file.localContent, mount: seen.content}
+}
+
 func (m *model) readHandle(h *handle) prediction {
+	if h.inherited != nil {
+		return m.readInheritedChanges(h)
+	}
 	m.useHandle(h)
 	if m.rejectIf(h.isUnknown); h.isLagging {
 		m.requireVisibleAppends(h.file)

@@ -116,6 +116,9 @@ func (m *model) applyCall(o operation) prediction {
 			return prediction{local: o.formatByteCount()}
 		}
 	}
+	// A handle that reads inherited changes is modelled only for reads.
+	m.rejectIf(slices.Contains(o.listArguments(), any(&o.Descriptor)) && h.inherited != nil &&
+		!slices.Contains([]string{"read", "fstat", "lseek", "dup", "close"}, o.Call))
 	// Is an fstat a use of a handle that was opened under the lock?
 	m.rejectIf((o.Call == "fstat" || o.Call == "load") && h.isWritable() &&
 		slices.ContainsFunc(m.grants, func(held *grant) bool {
@@ -134,6 +137,7 @@ func (m *model) applyCall(o operation) prediction {
 		m.rejectIf(h.file.remover != nil) // A removed file has no newest revision.
 		m.reopenHandle(h)
 		m.caller.descriptors[o.NewID] = m.openHandle(h.file, unix.O_RDONLY)
+		m.inheritChanges(m.caller.descriptors[o.NewID])
 	case "dup":
 		m.caller.descriptors[o.NewID] = h
 	case "close":
@@ -222,6 +226,8 @@ func (m *model) openPath(o operation) (errno string) {
 		m.recordUse(h)
 		h.isInRewrite = true
 		h.writers = nil // O_TRUNC is not a write.
+	} else {
+		m.inheritChanges(h)
 	}
 	return ""
 }

@@ -76,3 +76,15 @@ saved_time = os.stat(remote + "table").st_mtime_ns
 assert saved_time // 10**9 > shown_time // 10**9, (shown_time, saved_time)
 assert saved_time >= backup_time - 10**8, (backup_time, saved_time)`)
 }
+
+func TestPositionAfterAnAppendUnderALockFileIsTheEndOfTheRecord(t *testing.T) {
+	e2e.UseSharedCluster(t).RunPython(`
+ledgers = [os.open(host + "ledger", os.O_WRONLY | os.O_APPEND | os.O_CREAT) for host in (local, remote)]
+locks = [os.open(host + "lock", os.O_RDWR | os.O_CREAT) for host in (local, remote)]
+for count in range(1, 7):
+    ledger, lock = ledgers[count % 2], locks[count % 2]
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    os.write(ledger, b"record")
+    require_equal(os.lseek(ledger, 0, os.SEEK_CUR), 6 * count)
+    fcntl.flock(lock, fcntl.LOCK_UN)`)
+}

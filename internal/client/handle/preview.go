@@ -39,13 +39,35 @@ func (h *Handle) IsPreviewing(writer *Handle) bool {
 // StartPreview shows h the unsaved bytes of writer, if they are visible and extend what h reads. O_APPEND writes have
 // no final offset before their save, so they are never previewed. It reports whether the content of h has changed.
 func (h *Handle) StartPreview(writer *Handle) bool {
-	canPreview := h.preview == nil && h.canChange() && h.hasBaseContent() && h.IsAttached() &&
-		h.base.Stat.Revision == writer.base.Stat.Revision && writer.IsVisible() && writer.kind != Appended
+	canPreview := writer.IsVisible() && h.canPreview(writer)
 	if canPreview {
 		h.preview = &preview{shown: &writer.draft, writer: writer}
 		h.advances.Extensions++
 	}
 	return canPreview
+}
+
+func (h *Handle) canPreview(writer *Handle) bool {
+	return h.preview == nil && h.canChange() && h.hasBaseContent() && h.IsAttached() &&
+		h.base.Stat.Revision == writer.base.Stat.Revision && writer.kind != Appended
+}
+
+// CanInherit reports whether InheritChanges would show h anything of writer. A writable h follows a bare resize when
+// its own save does.
+func (h *Handle) CanInherit(writer *Handle) bool {
+	hasChanges := writer.HasWrites() || writer.IsBare() && !writer.hasBaseContent() && !h.isWritable
+	return (writer.state == Dirty || writer.state == Saving) && hasChanges && writer.IsAttached() &&
+		!writer.isUnfinished && !writer.isOvertaken && h.canPreview(writer)
+}
+
+// InheritChanges is StartPreview for changes that are not visible, because they replace bytes. h has read nothing yet.
+func (h *Handle) InheritChanges(writer *Handle) bool {
+	canInherit := h.CanInherit(writer)
+	if canInherit {
+		h.preview = &preview{shown: &writer.draft, writer: writer}
+		h.advances.Replacements++
+	}
+	return canInherit
 }
 
 // KeepsVisible reports whether h, which is previewed, is still visible after a write at offset or after its end.
@@ -101,12 +123,13 @@ func (h *Handle) FinishPreview(saved *Saved, isOwn bool) {
 	}
 }
 
-// leavePreview precedes a change. If the user of h has observed bytes that have lost a race, h continues from them
-// under the revision number of its base, and so loses the same race. An append merges instead.
+// leavePreview precedes a change. If the user of h has observed bytes that have lost a race, or an overwrite that no
+// save will publish as it was, h continues from them under the revision number of its base, and so loses a race too.
+// An append merges instead.
 func (h *Handle) leavePreview(isAppend bool) {
 	switch shown := h.preview; {
 	case shown == nil:
-	case shown.isObserved && shown.hasLost && !isAppend:
+	case shown.isObserved && (shown.hasLost || shown.writer == nil && shown.shown.IsOverwriting()) && !isAppend:
 		stat := h.base.Stat
 		stat.Size = shown.shown.base.Stat.Size
 		h.draft, h.preview = *shown.shown.clone(), nil

@@ -78,6 +78,9 @@ func (f *File) FetchSizeAfterLock(caller Caller) uint64 {
 	if reply == nil || !h.CanAdvanceTo(&reply.Snapshot.Stat, advance) {
 		return 0
 	}
+	if h.Kind() == handle.Appended {
+		return reply.Snapshot.Stat.Size + h.Size() - h.Base().Stat.Size
+	}
 	return reply.Snapshot.Stat.Size
 }
 
@@ -363,7 +366,7 @@ func (h *openHandle) previewWriters() {
 }
 
 func (h *openHandle) listPreviewers() (previewers []*openHandle) {
-	if h.IsVisible() || h.IsNeverSaved() && h.IsWritable() {
+	if h.IsVisible() || h.IsNeverSaved() && h.IsWritable() || h.isInherited {
 		for _, other := range h.inode.handles {
 			if other.IsPreviewing(h.Handle) {
 				previewers = append(previewers, other)

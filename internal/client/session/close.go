@@ -42,8 +42,9 @@ func (f *File) Flush(caller Caller, options FlushOptions) error {
 	defer s.mutex.Unlock()
 	h.endAppendCall(caller)
 	err := f.flush(s.remote.NewCallContext(), caller, &options)
+	failure := noCloseFailure
 	if err != nil {
-		failure := reportedCloseFailure
+		failure = reportedCloseFailure
 		if !s.ask(options.CanReceiveResult, true) {
 			failure = unseenCloseFailure
 		}
@@ -51,6 +52,9 @@ func (f *File) Flush(caller Caller, options FlushOptions) error {
 	}
 	if remote.IsOutcomeUnknown(err) && h.hasChanges() {
 		s.closing[h] = s.lockSequence
+	}
+	if failure == unseenCloseFailure { // That informs no task.
+		return s.finishCall(caller, err)
 	}
 	return h.finishCall(caller, err)
 }
@@ -76,6 +80,10 @@ func (f *File) flush(ctx context.Context, caller Caller, options *FlushOptions) 
 	if h.hasChanges() {
 		file.notifyWriters(h) // Their next use must wait for the save at the last close, which comes too late for that.
 		_ = s.awaitJobs(ctx, makeSaveKey(file))
+	}
+	// A shell opens the file of `cmd > file`, closes a duplicate, and becomes the command.
+	if caller.Actor == h.opener && h.IsStaged() && h.IsBare() && h.IsTruncated() && s.isKilled(caller) {
+		h.saving.hasKilledOpener = true
 	}
 	f.prepareLockRelease(caller)
 	if held := file.holders[holderKey{owner: caller.LockOwner}]; held != nil {
@@ -308,6 +316,9 @@ func (h *openHandle) saveLastChanges(ctx context.Context) error {
 func (h *openHandle) finishClose(wasLastWriter bool, saveErr error) {
 	err := cmp.Or(saveErr, h.Failure())
 	if wasLastWriter && err != nil && h.saving.closeFailure != reportedCloseFailure && h.authors.informedTask == 0 {
+		if (h.hasChanges() || h.hasLostChanges()) && !h.session.config.KeepsViews {
+			h.recordUnreportedLoss(err)
+		}
 		for _, other := range h.inode.handles {
 			// A writer that was opened after h was fenced does not rely on its changes.
 			if other.lease != nil && other.lease.GetActive() != h.lease.GetActive() {

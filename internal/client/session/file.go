@@ -62,6 +62,8 @@ type openHandle struct {
 	lockedUseSequence uint64
 	// hasLocked means that a lock has been granted through the handle.
 	hasLocked bool
+	// isInherited means that another handle has previewed changes of this one that were not visible.
+	isInherited bool
 
 	// turn serializes changes, saves and advances. Reads do not take it.
 	turn    turn

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/handle"
 )
@@ -47,6 +48,29 @@ func (s *Session) checkLostChangesBeforeRename(caller Caller, file *inode) error
 		isRelative := func(id ActorID) bool { return slices.Contains(lineage, id) }
 		return isRelative(lost.opener) || slices.ContainsFunc(lost.listAuthors(), isRelative)
 	})
+}
+
+// maxUnreportedLossCount bounds Session.unreportedLosses.
+const maxUnreportedLossCount = 4096
+
+// recordUnreportedLoss follows the last close of h, whose changes are lost with cause, if no program has got an error
+// for them. A close at an exit, and the save after an unmap, have no caller that could.
+func (h *openHandle) recordUnreportedLoss(cause error) {
+	losses := h.session.unreportedLosses
+	for id := range losses {
+		if len(losses) < maxUnreportedLossCount {
+			break
+		}
+		delete(losses, id)
+	}
+	losses[h.inode.Ref.Inode] = fmt.Errorf("the changes of a closed handle of the file are lost: %w", cause)
+}
+
+// takeUnreportedLoss returns the error of recordUnreportedLoss once, unless the host has saved the file since.
+func (s *Session) takeUnreportedLoss(id model.InodeID) error {
+	err := s.unreportedLosses[id]
+	delete(s.unreportedLosses, id)
+	return err
 }
 
 // recordFailure follows the failure of h. The host can die before the last close, so the withdrawal starts at once.

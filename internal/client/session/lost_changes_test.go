@@ -19,6 +19,7 @@ func TestLostChanges(t *testing.T) {
 		"staged truncation is withdrawn at once":      checkWithdrawalAtFailure,
 		"staged truncation is withdrawn at the close": checkWithdrawalAfterRefusal,
 		"unlock does not save the index of lost data": checkUnlockAfterLostData,
+		"loss at an exit fails the next call":         checkUnreportedLoss,
 		"refused edit is not saved after the unlock":  checkRefusedEditAfterUnlock,
 	})
 }
@@ -151,4 +152,33 @@ func checkRefusedEditAfterUnlock(f *fixture) {
 	require.Error(f.t, table.WriteAt(parent, []byte("x"), 100))
 	require.Error(f.t, table.Sync(parent))
 	assert.Equal(f.t, "old", local.readFile("table"))
+}
+
+// The command of `command > doc && mv doc final` exits with 0, since it cannot see the result of its close.
+func checkUnreportedLoss(f *fixture) {
+	local := f.addHost()
+	local.saveFile("doc", "old")
+	local.saveFile("final", "saved")
+	loseOutput := func() {
+		output := local.open(parent, "doc", forRewriting)
+		local.write(parent, output, 0, "new")
+		local.failUpload(output)
+		require.Error(f.t, output.Flush(parent, FlushOptions{CanReceiveResult: func() bool { return false }}))
+		output.Close()
+	}
+	loseOutput()
+	move := &protocol.RenameRequest{Source: local.locate("doc"), Target: local.locate("final")}
+	_, err := local.RenameEntry(stranger, move)
+	require.Equal(f.t, status.NoSpace, status.GetCode(err))
+	assert.Equal(f.t, "saved", local.readFile("final"))
+
+	loseOutput()
+	assert.Equal(f.t, status.NoSpace, status.GetCode(local.open(stranger, "doc", forReading).Sync(stranger)))
+
+	loseOutput()
+	repeated := local.open(parent, "doc", forRewriting)
+	local.write(parent, repeated, 0, "repeated")
+	require.NoError(f.t, repeated.Sync(parent))
+	_, err = local.RenameEntry(stranger, move)
+	assert.NoError(f.t, err)
 }

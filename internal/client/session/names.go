@@ -185,7 +185,7 @@ func (s *Session) LinkFile(caller Caller, request *protocol.LinkRequest) (model.
 }
 
 func (s *Session) linkFile(ctx context.Context, caller Caller, request *protocol.LinkRequest) (model.Stat, error) {
-	err := s.saveBeforeRename(ctx, caller, s.inodes[request.File.Inode], true)
+	err := s.saveBeforeRename(ctx, caller, request.File.Inode, true)
 	if err != nil {
 		return model.Stat{}, err
 	}
@@ -333,14 +333,15 @@ func (s *Session) prepareSource(
 		return s.reportReadsBelow(ctx, caller, source.Inode, request.Target)
 	}
 	s.transferStaleRead(caller, request.Source, source)
-	return s.saveBeforeRename(ctx, caller, s.inodes[source.Inode], hasTarget && !request.NoReplace)
+	return s.saveBeforeRename(ctx, caller, source.Inode, hasTarget && !request.NoReplace)
 }
 
-// saveBeforeRename saves what the caller has written to file, which may be nil. With includesCreation, it also saves
+// saveBeforeRename saves what the caller has written to the file id. With includesCreation, it also saves
 // the caller's bare create. The call shows nothing about other writers.
-func (s *Session) saveBeforeRename(ctx context.Context, caller Caller, file *inode, includesCreation bool) error {
+func (s *Session) saveBeforeRename(ctx context.Context, caller Caller, id model.InodeID, includesCreation bool) error {
+	file := s.inodes[id]
 	if file == nil {
-		return nil
+		return s.takeUnreportedLoss(id)
 	}
 	err := s.awaitJobs(ctx, makeSaveKey(file))
 	for _, h := range file.listWriters((*openHandle).hasChanges) {
@@ -352,7 +353,7 @@ func (s *Session) saveBeforeRename(ctx context.Context, caller Caller, file *ino
 			err = cmp.Or(err, h.save(ctx, &saveOptions{caller: caller}))
 		}
 	}
-	return cmp.Or(err, s.checkLostChangesBeforeRename(caller, file))
+	return cmp.Or(err, s.checkLostChangesBeforeRename(caller, file), s.takeUnreportedLoss(id))
 }
 
 // transferStaleRead precedes a rename or a link of location, whose file has stat or is unknown.

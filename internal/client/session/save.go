@@ -68,6 +68,8 @@ type saveState struct {
 	// needsExport means, under strict consistency, that a save is not known to be in the bucket.
 	needsExport  bool
 	closeFailure closeFailure
+	// hasKilledOpener means that a signal has killed the opener after it had staged a bare resize.
+	hasKilledOpener bool
 	// failureSequence orders the failure of the handle among the opens of the host.
 	failureSequence uint64
 	// closeCount counts the closes that continue in the background.
@@ -156,7 +158,7 @@ func (f *File) Sync(caller Caller) error {
 		err = cmp.Or(err, stageErr)
 	}
 	lostErr := h.inode.checkLostChanges(func(lost *openHandle) bool { return !hadChanges || !h.isRestartAfter(lost) })
-	err, f.siblingFailure = cmp.Or(err, lostErr, f.siblingFailure), nil
+	err, f.siblingFailure = cmp.Or(err, lostErr, f.siblingFailure, s.takeUnreportedLoss(h.inode.Ref.Inode)), nil
 	return h.finishCall(caller, err)
 }
 
@@ -256,6 +258,11 @@ func (h *openHandle) checkKills(options *saveOptions) {
 		h.applyKillCheck(h.saving.killChecks[0])
 	}
 	if h.State() != handle.Dirty || !h.IsIncomplete() || h.IsUnfinished() || h.hasOtherUsers() {
+		return
+	}
+	if h.saving.hasKilledOpener && h.IsStaged() && h.IsBare() && (options.isClosing || options.caller.Actor == 0) {
+		h.ForgetStage()
+		h.markUnfinished()
 		return
 	}
 	for _, id := range h.listAuthors() {
@@ -473,6 +480,7 @@ func (h *openHandle) finishSave(ctx context.Context, pending *pendingSave, reply
 	h.forgetChanges()
 	if reply.Snapshot.Stat.Inode == file.Ref.Inode {
 		file.recordStat(reply.Location, &reply.Snapshot.Stat)
+		delete(s.unreportedLosses, file.Ref.Inode)
 	}
 	for _, previewer := range previewers {
 		previewer.FinishPreview(saved, slices.Contains(pending.relatives, previewer.opener))

@@ -94,6 +94,8 @@ type Session struct {
 	emptied set[*openHandle]
 	// lockedRewrites holds the handles whose rewrite began while the host had a lock.
 	lockedRewrites map[*openHandle]rewriteStart
+	// unreportedLosses holds the files whose next fsync, rename or link must fail for a handle that has been closed.
+	unreportedLosses map[model.InodeID]error
 	// exclusiveCreators holds the handles whose file was created with O_EXCL, and loses its name with the lease.
 	exclusiveCreators set[*openHandle]
 	// lostClaimsByHandle has no empty list. lostClaims has those of a release without it, until Restore.
@@ -138,8 +140,9 @@ func NewSession(router *membership.Router, mux *rpc.Mux, config Config, frontEnd
 		config: config, frontEnd: frontEnd, reads: reads.NewTable(reads.DefaultCapacity),
 		inodes: map[model.InodeID]*inode{}, actors: map[ActorID]*actor{}, tasks: map[TaskID]*task{},
 		closing: map[*openHandle]uint64{}, jobs: map[jobKey][]*job{}, lockWaits: map[*lockCall]lockWait{},
-		buffers:        buffers{uploads: map[*handle.Segment]chan struct{}{}},
-		lockedRewrites: map[*openHandle]rewriteStart{}, lostClaimsByHandle: map[*openHandle][]lostClaim{},
+		buffers:          buffers{uploads: map[*handle.Segment]chan struct{}{}},
+		unreportedLosses: map[model.InodeID]error{},
+		lockedRewrites:   map[*openHandle]rewriteStart{}, lostClaimsByHandle: map[*openHandle][]lostClaim{},
 	}
 	s.remote = remote.NewClient(router, mux, config.Config, observer{s})
 	return s

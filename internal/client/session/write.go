@@ -339,7 +339,7 @@ func (h *openHandle) finishChange() {
 		return
 	}
 	h.session.dirty.add(h)
-	if h.Kind() == handle.Appended || !h.IsVisible() && !h.IsNeverSaved() {
+	if h.Kind() == handle.Appended || !h.IsVisible() && !h.IsNeverSaved() && !h.isInherited {
 		return
 	}
 	for _, other := range h.inode.handles {
@@ -408,7 +408,7 @@ func (h *openHandle) forgetChanges() {
 	h.stopAppendTimer()
 	h.forgetPostponed()
 	h.authors, h.writing.storedPages, h.writing.hasStores = authors{}, nil, false
-	h.saving.closeFailure = noCloseFailure
+	h.saving.closeFailure, h.saving.hasKilledOpener = noCloseFailure, false
 	h.saving.generation++
 	delete(h.session.dirty, h)
 	delete(h.session.closing, h)

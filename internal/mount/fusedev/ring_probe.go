@@ -29,7 +29,14 @@ const (
 	RingPositionUnknown RingPosition = iota
 	RingPositionAdvances
 	RingPositionRepeats
+	// RingPositionRepeatsWithDirectFlag advances unless the descriptor has O_DIRECT.
+	RingPositionRepeatsWithDirectFlag
 )
+
+// MayRepeat reports whether a ring can repeat its offsets on a direct description that has flags.
+func (p RingPosition) MayRepeat(flags uint32) bool {
+	return p != RingPositionAdvances && (p != RingPositionRepeatsWithDirectFlag || flags&unix.O_DIRECT != 0)
+}
 
 const (
 	// probeNodeID is not the id of any other node. A file system must ignore it in Forget.
@@ -78,18 +85,30 @@ func (d *Device) startRingProbe(options fuse.MountOptions) {
 		defer close(probe.done)
 		runtime.LockOSThread() // The end of the thread also ends the kernel's workers for its ring.
 		probe.thread.Store(uint32(unix.Gettid()))
-		position, err := readThroughRing(filepath.Join(d.directory, probeName))
+		position := classifyRingPosition(func(flags int) (int64, error) {
+			return readThroughRing(filepath.Join(d.directory, probeName), flags)
+		})
 		probe.thread.Store(0)
-		switch {
-		case err != nil:
-			slog.Info("io_uring could not be tested, so writers use the page cache", "error", err)
-		case position == probeBytes:
-			probe.result.Store(uint32(RingPositionAdvances))
-		default:
-			probe.result.Store(uint32(RingPositionRepeats))
-			slog.Warn("this kernel repeats the offsets of io_uring with direct I/O, so writers use the page cache")
-		}
+		probe.result.Store(uint32(position))
 	}()
+}
+
+// classifyRingPosition calls read, which is readThroughRing for the probe's file.
+func classifyRingPosition(read func(flags int) (position int64, err error)) RingPosition {
+	position, err := read(0)
+	if err != nil {
+		slog.Info("io_uring could not be tested, so writers use the page cache", "error", err)
+		return RingPositionUnknown
+	}
+	if position != probeBytes {
+		slog.Warn("this kernel repeats the offsets of io_uring with direct I/O, so writers use the page cache")
+		return RingPositionRepeats
+	}
+	position, err = read(unix.O_DIRECT)
+	if err != nil || position != probeBytes {
+		return RingPositionRepeatsWithDirectFlag
+	}
+	return RingPositionAdvances
 }
 
 // selectServer returns the server of a request.
@@ -141,8 +160,9 @@ func (*ringProbe) GetXAttr(<-chan struct{}, *fuse.InHeader, string, []byte) (uin
 	return 0, fuse.ENOATTR
 }
 
-// readThroughRing reads probeBytes of the file at path at its position, and returns the position afterwards.
-func readThroughRing(path string) (position int64, err error) {
+// readThroughRing reads probeBytes of the file at path at its position, and returns the position afterwards. It
+// opens the file with flags.
+func readThroughRing(path string, flags int) (position int64, err error) {
 	// The indexes of the 32-bit fields of struct io_uring_params, and other constants of linux/io_uring.h.
 	const (
 		submissionTailIndex, completionsIndex = 11, 25
@@ -162,7 +182,7 @@ func readThroughRing(path string) (position int64, err error) {
 	defer func() { _ = unix.Munmap(entry) }()
 	target, targetErr := unix.Mmap(-1, 0, probeBytes, protection, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	defer func() { _ = unix.Munmap(target) }()
-	descriptor, openErr := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	descriptor, openErr := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC|flags, 0)
 	defer unix.Close(descriptor)
 	err = errors.Join(queuesErr, entryErr, targetErr, openErr)
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"duplexfs.dev/duplexfs/internal/client/session"
-	"duplexfs.dev/duplexfs/internal/mount/fusedev"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 )
 
@@ -42,6 +41,8 @@ type shownHandle struct {
 	file *session.File
 	// isWritable means that one of those descriptions has been writable.
 	isWritable, isExecutable bool
+	// isOpenedByReference means that the open had no lookup, and followed an open of the node with O_PATH.
+	isOpenedByReference bool
 	// replacementCount is that of the handle's advances when the pages were last dropped.
 	replacementCount uint64
 	// announcement is held while the kernel is told of a change, so that a second caller waits for its end.
@@ -102,6 +103,9 @@ func (s *server) addDescription(added *description, out *fuse.OpenOut) {
 	if added.isDirect {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
+	if added.isDirect && added.isWritable() && added.flags&syscall.O_APPEND != 0 {
+		s.appenders.add(added.file, added)
+	}
 	if target.pages.isCached {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
@@ -122,7 +126,7 @@ func (s *server) needsDirectIO(opened *description) bool {
 		return flags&syscall.O_DSYNC == 0 || flags&syscall.O_WRONLY == 0 || s.config.SharesOpens
 	case flags&syscall.O_ACCMODE != syscall.O_WRONLY && !s.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP):
 		return false
-	case s.device.GetRingPosition() != fusedev.RingPositionAdvances: // An io_uring could repeat its offsets.
+	case s.device.GetRingPosition().MayRepeat(flags):
 		return false
 	case opened.isWritable(): // One FSYNC follows a cached O_SYNC write, however large that is.
 		return flags&syscall.O_DSYNC == 0
@@ -167,6 +171,7 @@ func (s *server) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	defer s.mutex.Unlock()
 	delete(s.descriptions, input.Fh)
 	s.mappers.remove(released.file, released)
+	s.appenders.remove(released.file, released)
 	target := released.node
 	target.descriptions = removeItem(target.descriptions, released)
 	if target.shown != nil && target.shown.file == released.file {

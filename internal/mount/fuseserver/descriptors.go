@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -56,6 +57,17 @@ func (s *server) newCoverageCheck(thread caller.Thread, locked *node) func(*sess
 		isCovered := opener == thread.GetProcess() || slices.Contains(listFiles(), other) ||
 			len(listFiles()) == 0 && thread.MayHaveInherited(opener)
 		return isCovered && !isOFDLock()
+	}
+}
+
+// newInheritanceCheck returns the session.OpenOptions.IsInherited of an open of target by thread.
+func (s *server) newInheritanceCheck(thread caller.Thread, target *node) func(*session.File, time.Duration) bool {
+	return func(other *session.File, openTime time.Duration) bool {
+		isOther := func(owner caller.Thread, descriptor int) bool {
+			opened := s.identifyDescription(owner, descriptor)
+			return opened == nil && thread.IsDescendantOf(getOpener(other)) || opened != nil && opened.file == other
+		}
+		return thread.HasInherited(getOpener(other), openTime, s.listNumbers(target), isOther)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
 )
@@ -29,8 +30,8 @@ func (s *server) dropGuardedPages(thread caller.Thread) {
 	})
 }
 
-// refreshGuardedFiles follows a grant to locker through the node locked.
-func (s *server) refreshGuardedFiles(locker session.Caller, locked *node) {
+// refreshGuardedFiles follows the grant of lock to locker through the node locked.
+func (s *server) refreshGuardedFiles(locker session.Caller, locked *node, lock model.Lock) {
 	s.dropGuardedPages(caller.Thread(locker.Task))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -57,21 +58,23 @@ func (s *server) refreshGuardedFiles(locker session.Caller, locked *node) {
 		s.announceContent(target, caller.Thread(locker.Task), (*node).lacksAdvance)
 	}
 	if !s.config.SharesOpens {
-		s.extendMappings(locker, locked)
+		s.extendMappings(locker, locked, lock.IsEntire(model.LockExclusive))
 	}
 }
 
 // extendMappings gives the kernel the size that each writable mapping of locker, other than of the file of locked, will
 // have at its first use. A fault beyond the kernel's size raises SIGBUS without a request. The handles stay, since the
-// lock may not guard them, and a read beyond their end lowers that size again. It requires s.mutex, and releases it
+// lock may not guard them, and a read beyond their end lowers that size again. With includesAppenders it does the same
+// for O_APPEND, after which the kernel sets the file position from its own size. It requires s.mutex, and releases it
 // meanwhile.
-func (s *server) extendMappings(locker session.Caller, locked *node) {
-	var mappers []*description
-	for mapped := range s.mappers[locker.Actor] {
-		if mapped.node.siblings != locked.siblings && mapped.isDirect {
-			mappers = append(mappers, mapped)
-		}
+func (s *server) extendMappings(locker session.Caller, locked *node, includesAppenders bool) {
+	mappers := slices.Collect(maps.Keys(s.mappers[locker.Actor]))
+	if includesAppenders {
+		mappers = slices.AppendSeq(mappers, maps.Keys(s.appenders[locker.Actor]))
 	}
+	mappers = slices.DeleteFunc(mappers, func(mapped *description) bool {
+		return mapped.node.siblings == locked.siblings || !mapped.isDirect
+	})
 	if len(mappers) == 0 {
 		return
 	}

@@ -1,6 +1,10 @@
 package fuseserver
 
-import "duplexfs.dev/duplexfs/internal/api/model"
+import (
+	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
 
 // nginx and `tail -F` reopen a file only if stat and fstat differ in st_ino. So its names get another number on this
 // host when a lookup finds a revision that one of its readers cannot reach. A node keeps its number, and so do its
@@ -51,10 +55,12 @@ func (n *node) isOutdatedBy(newest *model.Stat) bool {
 }
 
 // replaceOutdatedNumber follows a lookup that has found newest. SQLite and Java track their locks by the number, so it
-// stays while a handle is writable or has locked the file. It requires s.mutex.
+// stays while a handle is writable or has locked the file. It also stays for a program that has opened the file through
+// an O_PATH descriptor, as Samba does, which keys its share modes by the number. It requires s.mutex.
 func (s *server) replaceOutdatedNumber(newest *model.Stat) {
 	siblings := s.files[newest.Inode]
-	if siblings == nil || siblings.openingWriterCount > 0 {
+	if siblings == nil || siblings.openingWriterCount > 0 ||
+		slices.ContainsFunc(siblings.open, (*node).isOpenByReference) {
 		return
 	}
 	for _, opened := range siblings.open {
@@ -71,6 +77,9 @@ func (s *server) replaceOutdatedNumber(newest *model.Stat) {
 		return
 	}
 }
+
+// isOpenByReference reports whether the open node n shows a handle that was opened through an O_PATH descriptor.
+func (n *node) isOpenByReference() bool { return n.shown.isOpenedByReference }
 
 // listNumbers returns the st_ino of each open node of the file of target.
 func (s *server) listNumbers(target *node) (numbers []uint64) {

@@ -60,7 +60,7 @@ func (s *server) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.Statu
 	} else if err == nil {
 		opened.informedThread.Store(0)
 		s.expireAttributes(opened.node)
-		s.refreshGuardedFiles(locker, opened.node)
+		s.refreshGuardedFiles(locker, opened.node, lock)
 	}
 	s.announceAdvances(opened.node, thread)
 	if code := s.convertError(opened.recordFencing(header, err)); code != fuse.Status(syscall.ENOSPC) {

@@ -33,6 +33,7 @@ func NewMount(host *session.Session, processes *Processes, config Config) *Mount
 		pageCachers:   map[*node]struct{}{},
 		activeReaders: setByOpener[*node]{},
 		mappers:       setByOpener[*description]{},
+		appenders:     setByOpener[*description]{},
 		descriptions:  map[uint64]*description{},
 		listings:      map[uint64]*listing{},
 	}

@@ -76,6 +76,9 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 		s.setEntry(target.location, target)
 	}
 	s.addDescription(opened, out)
+	if target.reservation != nil && history.entry == nil && target.isShowingFile(opened.file) {
+		target.shown.isOpenedByReference = true
+	}
 	s.announceContent(target, thread, func(*node) bool {
 		return target.isShowingFile(opened.file) &&
 			(target.stat.Size > target.kernel.size.lower || target.lacksAdvance())
@@ -130,6 +133,9 @@ func (s *server) openFile(input *fuse.OpenIn, opened *description, history openH
 	options := s.newOpenOptions(opened)
 	options.CheckAccess = func(attributes model.Attributes) error { return s.checkOpenAccess(input, &view, attributes) }
 	options.Entry, options.Fallback = history.entry, history.fallback
+	if input.Flags&openFlagExecute == 0 { // execve can lock the /proc files of its caller.
+		options.IsInherited = s.newInheritanceCheck(getThread(header), opened.node)
+	}
 	if view.file != nil && (isRunAgain || s.isReopen(input, &view, history)) {
 		opened.file, err = view.file.Reopen(newCaller(header, 0), options)
 	} else {

@@ -73,6 +73,8 @@ type server struct {
 	activeReaders setByOpener[*node]
 	// mappers holds the writable descriptions that have filled a page.
 	mappers setByOpener[*description]
+	// appenders holds the direct descriptions that were opened for writing with O_APPEND.
+	appenders setByOpener[*description]
 	// isScanningStores means that scanStores is running.
 	isScanningStores bool
 	// descriptions and listings hold the open files and directories by their FUSE handle, which lastHandle allocates.

@@ -55,10 +55,11 @@ type appender struct {
 // cachePrivateDirectory precedes the first probe, which a call that locks the root can cause.
 var cachePrivateDirectory sync.Once
 
-// appendBytes applies an O_APPEND write. isPartial and isKnown are as for expectsNextPiece.
-func (s *server) appendBytes(opened *description, writer session.Caller, data []byte, isPartial, isKnown bool) error {
-	options := session.AppendOptions{IsPartial: isPartial, HasKnownLength: isKnown}
-	if isPartial {
+// appendBytes applies an O_APPEND write. It sets the ProbeEnd of options.
+func (s *server) appendBytes(
+	opened *description, writer session.Caller, data []byte, options session.AppendOptions,
+) error {
+	if options.IsPartial {
 		opened.node.appender.Store(&appender{opened.file, writer.Task})
 		cachePrivateDirectory.Do(func() { go s.device.CachePrivateDirectory() })
 		options.ProbeEnd = func() { s.probeAppendEnd(opened.node) }

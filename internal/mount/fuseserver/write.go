@@ -8,6 +8,8 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/mount/fusedev"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -46,11 +48,16 @@ func (s *server) writeBytes(input *fuse.WriteIn, opened *description, writer ses
 	isPartial, isKnown := false, true
 	if appends || isSynchronous {
 		isPartial, isKnown = opened.expectsNextPiece(input)
-		isPartial = isPartial && (isKnown || !isSynchronous) // What can be the last piece is saved before its reply.
+		// What can be the last piece is saved before its reply, unless the call probably continues.
+		isFull := appends && input.Size > fusedev.MaxTransferBytes-uint32(pageBytes)
+		isPartial = isPartial && (isKnown || !isSynchronous || isFull)
 	}
 	switch {
 	case appends:
-		err = s.appendBytes(opened, writer, data, isPartial, isKnown)
+		options := session.AppendOptions{IsPartial: isPartial, HasKnownLength: isKnown, IsSynchronous: isSynchronous}
+		err = s.appendBytes(opened, writer, data, options)
+	case s.mayRepeatOffset(input, opened):
+		err = errRepeatedOffset
 	case isAppendAtOldSize(input, opened, writer):
 		err = s.writeAtEnd(input, opened, writer, data)
 	default:
@@ -68,6 +75,17 @@ func (s *server) writeBytes(input *fuse.WriteIn, opened *description, writer ses
 		return opened.file.SyncWrite(writer)
 	}
 	return nil
+}
+
+var errRepeatedOffset = status.Errorf(status.InvalidArgument,
+	"this kernel repeats the offsets of asynchronous writes after F_SETFL has added O_DIRECT: pass that flag to open")
+
+// mayRepeatOffset reports whether input can be an io_uring write whose position the kernel does not advance, because
+// its descriptor has got O_DIRECT after the open.
+func (s *server) mayRepeatOffset(input *fuse.WriteIn, opened *description) bool {
+	position := s.device.GetRingPosition()
+	return opened.isDirect && position.MayRepeat(input.Flags) && !position.MayRepeat(opened.flags) &&
+		getThread(&input.InHeader).GetWriteLength() == 0
 }
 
 // isAppend reports whether input is an O_APPEND write. The kernel also passes that flag for a call with RWF_NOAPPEND.

@@ -1,0 +1,39 @@
+package caller
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// HasInherited reports whether the program of t has started with a writable descriptor that opener has opened at
+// openTime, a time since boot. That is one of inodes, and isSame accepts it. The program can have closed it since, as
+// in a pipeline, if an ancestor has it without O_CLOEXEC. The opener itself counts without that flag, because a shell
+// runs its last command without a fork. If the mount may not inspect t, each later descendant of opener counts.
+func (t Thread) HasInherited(
+	opener Thread, openTime time.Duration, inodes []uint64, isSame func(owner Thread, descriptor int) bool,
+) bool {
+	if !t.MayHaveInherited(opener) {
+		return false
+	}
+	for index, process := range t.ListAncestry() {
+		if process != opener && process.GetStartTime()+clockTick < openTime {
+			return false
+		}
+		live, isInspected := process.findLiveThread(), false
+		for found := range live.readDescriptors() {
+			isInspected = true
+			isPassedOn := found.flags&unix.O_CLOEXEC == 0 || index == 0 && process != opener
+			isCandidate := found.flags&unix.O_ACCMODE != unix.O_RDONLY &&
+				(slices.Contains(inodes, found.inode) || found.inode == unknownInode)
+			if isPassedOn && isCandidate && isSame(live, found.number) {
+				return true
+			}
+		}
+		if process == opener {
+			return !isInspected && index > 0
+		}
+	}
+	return false
+}
