@@ -17,6 +17,8 @@ After a lost race or a kill the file keeps its permissions, and the conflict cop
 
 It covers calls through the descriptor, and calls by name from the truncating process or a descendant. Any other caller is concurrent with the truncation, and counts as first.
 
+Cluster version 5 has replaced these two paragraphs with [another rule](waiting-permissions-were-dropped.md).
+
 **Price.** Until the save, `stat` by name shows the old owner, like the old size.
 Below cluster version 4 the change applies at once.
 

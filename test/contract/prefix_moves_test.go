@@ -94,8 +94,8 @@ func TestSaveToFileThatLeftThePrefixBecomesConflictCopy(t *testing.T) {
 		flags                  int
 		script, copy, expected string
 	}{
-		"file":             {os.O_WRONLY, "mv west/new/scan east/", "new/scan", "644 edit-more5678"},
-		"rewrite":          {os.O_WRONLY | os.O_TRUNC, "mv west/new/scan east/", "new/scan", "644 edit-more"},
+		"file":             {os.O_WRONLY, "mv west/new/scan east/", "new/scan", "600 edit-more5678"},
+		"rewrite":          {os.O_WRONLY | os.O_TRUNC, "mv west/new/scan east/", "new/scan", "600 edit-more"},
 		"directory":        {os.O_WRONLY, "mv west/new east/", "scan", "600 edit-more5678"},
 		"removed outside":  {os.O_WRONLY, "mv west/new east/; rm east/new/scan", "scan", "600 edit-more5678"},
 		"root of the host": {os.O_WRONLY, "mv west east/", "scan", "600 edit-more5678"},

@@ -146,3 +146,21 @@ func TestSecondSiteContinuesOnAReplicaAfterTheFirstIsLostUnderLoad(t *testing.T)
 	second.mustRun("", "sync", "/")
 	second.mustRun("", "fsck")
 }
+
+func TestTransferRefusesACopyWithOtherVersionIDsThanItsPermissionRecords(t *testing.T) {
+	s, firstGateway := newSite(t)
+	bucket, path := s3client.New(&s.store.Info, ""), filepath.Join(s.addHost("host").startMount(), "doc")
+	require.NoError(t, os.WriteFile(path, []byte("private"), 0o600))
+	s.operator.mustRun("", "sync", "/")
+	_, err := bucket.PutObject(t.Context(), "doc", []byte("upload"))
+	require.NoError(t, err)
+	s.operator.mustRun("", "sync", "/")
+	firstGateway.terminate(syscall.SIGKILL)
+
+	replicaSite := startStore(t)
+	replication := &replicator{bucket, s3client.New(&replicaSite.store.Info, ""), map[string]bool{}}
+	require.NoError(t, replication.copyNewVersions(t.Context()))
+	replicaSite.startFirstGateway()
+	_, err = replicaSite.operator.runCommand("", "ownership", "transfer")
+	require.ErrorContains(t, err, "is a copy with other version ids")
+}

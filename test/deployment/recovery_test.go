@@ -3,10 +3,13 @@ package deployment
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
 func TestRecoveredClusterKeepsCertificatesAndRefusesLostGateways(t *testing.T) {
@@ -51,4 +54,27 @@ func TestRecoveryRepeatsARevocationThatTheSurvivorLacks(t *testing.T) {
 	survivor.startDaemon("gateway")
 	survivor.mustRun("", "recover", "--lost", "1,2")
 	require.Regexp(t, `(?m)^revoked .* true$`, survivor.mustRun("", "certificate", "list"))
+}
+
+func TestRestartedGatewayRefusesAnAdministratorThatWasRevokedMeanwhile(t *testing.T) {
+	s, _ := newSite(t)
+	second, _ := s.addGateway()
+	stopped, stoppedGateway := s.addGateway()
+	administrator := s.addHost("former", "--role", "admin")
+	_, err := s3client.New(&s.store.Info, "").PutObject(t.Context(), "doc", []byte("content"))
+	require.NoError(t, err)
+	s.waitUntilHealthy()
+	stoppedGateway.terminate(syscall.SIGTERM)
+	s.operator.mustRun("", "certificate", "revoke", "former")
+	isRefusedBy := func(gateway *machine) bool {
+		_, err := administrator.runCommand("", "history", "doc", "--gateways", gateway.address)
+		return err != nil && strings.Contains(err.Error(), "revoked")
+	}
+	s.waitUntil(func() bool { return isRefusedBy(s.operator) && isRefusedBy(second) })
+	stopped.startDaemon("gateway")
+	s.waitUntil(func() bool {
+		_, err := administrator.runCommand("", "history", "doc", "--gateways", stopped.address)
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "revoked")
+	})
 }

@@ -42,3 +42,12 @@ func TestOwnerKeepsARetainedCopyWhoseDirectoryIsRenamedBeforeItsExport(t *testin
 	retained := &e2e.Fixture{T: t, Bucket: f.OpenRetainedBucket()}
 	require.Equal(t, "1001", retained.HeadObject(keysByPath["open/doc"][0]).Metadata["file-owner"])
 }
+
+func TestDeletedMarkerOfAPrivateDirectoryIsWrittenAgain(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 700 private; printf secret > private/doc")
+	f.RunTool("sync", f.Directory)
+	f.DeleteObject("private/")
+	f.WaitForObject("private/", "")
+	require.Equal(t, "0040700", f.HeadObject("private/").Metadata["file-permissions"])
+}

@@ -55,3 +55,11 @@ func TestKeepBothReplacesTheLastConflictMark(t *testing.T) {
 		f.CreateConflict("a.conflict-of-interest.txt").Path, "--keep", "both")
 	require.True(t, strings.HasPrefix(resolution.Path, "a.conflict-of-interest.kept-"), resolution.Path)
 }
+
+func TestResolutionKeepsThePresentPermissionsOfTheDocument(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+	conflict := f.CreateConflict("doc")
+	f.RunScript(0, "chown 2003 doc; chmod 600 doc")
+	f.RequireCommand("conflicts", "resolve", conflict.Path, "--keep", "copy")
+	f.RequirePermissions(map[string]string{"doc": "2003 600"})
+}
