@@ -84,7 +84,7 @@ func (f *fixture) runLocalSource(imports, source string) {
 
 func TestUnlockPublishesTheCommittedFilesThatItGuards(t *testing.T) {
 	f := newFixture(t)
-	for _, name := range []string{"lock", "earlier", "guarded", "rewritten"} {
+	for _, name := range []string{"lock", "earlier", "guarded", "rewritten", "rewritten earlier"} {
 		f.writeFile(name, "old")
 	}
 	f.mountHost(2).runSource(`
@@ -93,6 +93,7 @@ func TestUnlockPublishesTheCommittedFilesThatItGuards(t *testing.T) {
 			os.write(descriptor, b"new")
 			os.fsync(descriptor)
 		edit("earlier")
+		edit("rewritten earlier", os.O_TRUNC)
 		lock = os.open("lock", os.O_RDWR)
 		fcntl.flock(lock, fcntl.LOCK_EX)
 		edit("guarded")
@@ -100,7 +101,8 @@ func TestUnlockPublishesTheCommittedFilesThatItGuards(t *testing.T) {
 		fcntl.flock(lock, fcntl.LOCK_UN)`)
 	f.requireContent("guarded", "new")
 	f.requireContent("earlier", "old")
-	f.requireContent("rewritten", "old")
+	f.requireContent("rewritten", "new")
+	f.requireContent("rewritten earlier", "old")
 }
 
 func TestSQLiteFromTwoNFSHostsAndOneFUSEHost(t *testing.T) {

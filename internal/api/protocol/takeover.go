@@ -69,6 +69,10 @@ type StoredView struct {
 	// IsGrant goes with IsPublication, and means that a lock has advanced Handle to that revision instead. The host has
 	// had the reply if it reclaims a lock.
 	IsGrant bool
+	// MergesAppends means that the appends of Handle move to the end of the newest revision. Snapshot then has the size
+	// that the host has cached, and its bytes from ReadableOffset on. Both need cluster version 5.
+	MergesAppends  bool
+	ReadableOffset uint64
 }
 
 // StoreViewsRequest changes the stored views of Epoch, unless a request with a greater Sequence has.

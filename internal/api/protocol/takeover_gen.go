@@ -912,8 +912,8 @@ func (z *StoreViewsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoredView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBytes(o, z.Handle)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
@@ -927,6 +927,8 @@ func (z *StoredView) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsPublication)
 	o = msgp.AppendBool(o, z.IsGrant)
+	o = msgp.AppendBool(o, z.MergesAppends)
+	o = msgp.AppendUint64(o, z.ReadableOffset)
 	return
 }
 
@@ -979,6 +981,22 @@ func (z *StoredView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MergesAppends, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MergesAppends")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReadableOffset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadableOffset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -993,6 +1011,6 @@ func (z *StoredView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoredView) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Handle) + z.File.Msgsize() + z.Snapshot.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BytesPrefixSize + len(z.Handle) + z.File.Msgsize() + z.Snapshot.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }

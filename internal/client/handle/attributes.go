@@ -48,6 +48,7 @@ func (h *Handle) DeferAttributes(request *protocol.SetAttributesRequest) {
 func (h *Handle) recordModifyTime(request *protocol.SetAttributesRequest) {
 	if request.Mask&protocol.SetModifyTime != 0 {
 		h.modifyTime, h.isTimeExplicit = request.Attributes.ModifyTime, true
+		h.isStaged = h.isStaged && !h.HasWrites() // The staged draft has the earlier time.
 	}
 }
 

@@ -194,6 +194,9 @@ func (h *openHandle) advanceFrom(ctx context.Context, known *model.Snapshot, adv
 // advanceToNewest asks a gateway for the newest revision, and advances h if it may. It requires the turn.
 func (h *openHandle) advanceToNewest(ctx context.Context, advance handle.Advance) error {
 	s := h.session
+	if s.config.KeepsViews && advance.Cause == handle.ByMerge && h.HasMergedAppend() {
+		return nil
+	}
 	checksBucket := s.config.Strict && advance.Cause != handle.ByMerge
 	newer, err := h.fetchNewer(ctx, advance, checksBucket)
 	if newer != nil {
@@ -359,7 +362,7 @@ func (h *openHandle) saveOtherAppends(ctx context.Context, user TaskID) error {
 
 func (h *openHandle) previewWriters() {
 	for _, writer := range h.inode.writers {
-		if h.StartPreview(writer.Handle) {
+		if h.mayPreview() && h.StartPreview(writer.Handle) {
 			h.notifyChange()
 		}
 	}

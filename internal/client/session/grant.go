@@ -41,7 +41,10 @@ func (c *lockCall) acceptGrant(reply *protocol.FileReply, isDowngrade bool) erro
 	isCertain := isDowngrade && len(held.listWeakerRanges(c.lock)) == 0
 	err := h.checkGrant(ctx, reply, wasLocked)
 	advanced := []*openHandle{h}
-	if err == nil && !c.options.IsHeld {
+	if deferred := c.options.DeferredAdvance; deferred != nil {
+		advanced = nil
+		deferred.recordGrant(reply)
+	} else if err == nil && !c.options.IsHeld {
 		advanced, err = c.advanceHandles(ctx, reply, wasLocked)
 	}
 	switch {

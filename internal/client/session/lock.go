@@ -39,6 +39,10 @@ type LockOptions struct {
 	CoversFile func(other *File) bool
 	// IsHeld means that an earlier Session has taken the lock for the same content, which therefore does not advance.
 	IsHeld bool
+	// DeferredAdvance, if not nil, keeps the grant from advancing any handle. File.AdvanceForLock does that later.
+	DeferredAdvance *DeferredAdvance
+	// IsUndo marks the unlock or downgrade of a grant that no program has received. It saves nothing.
+	IsUndo bool
 }
 
 // TestLock returns a lock that conflicts with lock, or one with model.LockNone. The PID of a lock on another host is 0.
@@ -77,6 +81,9 @@ func (f *File) SetLock(caller Caller, lock model.Lock, options LockOptions) erro
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	h.endAppendCall(caller)
+	if lock.Mode == model.LockNone && options.IsUndo {
+		return s.finishCall(caller, f.undoGrant(s.remote.NewCallContext(), caller, lock))
+	}
 	if lock.Mode == model.LockNone {
 		return s.finishCall(caller, f.unlock(s.remote.NewCallContext(), caller, lock, false))
 	}
@@ -167,10 +174,12 @@ func (c *lockCall) acquire(ctx context.Context) error {
 		return err
 	}
 	isDowngrade := len(held.listWeakened(c.lock)) > 0
-	if isDowngrade {
+	switch {
+	case c.options.IsUndo:
+	case isDowngrade:
 		held.killedCloser = 0
 		err = c.file.planRelease(c.caller, held, c.lock).saveDrafts(ctx, nil)
-	} else if h.Copy() != nil && !h.isLocked() && h.Failure() == nil { // The grant then leaves the conflict copy.
+	case h.Copy() != nil && !h.isLocked() && h.Failure() == nil: // The grant then leaves the conflict copy.
 		err = h.save(ctx, &saveOptions{caller: c.caller})
 	}
 	if err != nil {

@@ -122,6 +122,9 @@ func (a *submission) removeCause(ctx context.Context, request *protocol.SaveRequ
 		if h.lease.IsFenced() { // The gateway takes a removal under the earlier lease for another host's.
 			_, err = s.fetchFile(ctx, h.inode, protocol.GetFileRequest{})
 		}
+		if err == nil && a.needsBase {
+			err = h.checkReplacedBase(ctx, request, a.options)
+		}
 	case status.Is(cause, status.Stale) && a.copyDirectory != s.remote.Root().Inode && ctx.Err() == nil:
 		held, opened := h.lease.GetActive(), h.openLocation.Directory
 		s.runUnlocked(func() { a.copyDirectory, err = s.remote.RestoreDirectory(ctx, held, directory, opened) })

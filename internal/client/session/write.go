@@ -226,7 +226,7 @@ func (h *openHandle) resize(truncator ActorID, size uint64, apply func(size uint
 			continue
 		}
 		other.writing.laterSize = min(other.writing.laterSize, size)
-		if other.opener == truncator {
+		if other.opener == truncator || h.session.config.KeepsViews {
 			other.MarkTruncatedAway(h.Handle, size)
 		}
 	}
@@ -343,7 +343,7 @@ func (h *openHandle) finishChange() {
 		return
 	}
 	for _, other := range h.inode.handles {
-		if other.StartPreview(h.Handle) || other.IsPreviewing(h.Handle) {
+		if other.mayPreview() && other.StartPreview(h.Handle) || other.IsPreviewing(h.Handle) {
 			other.notifyChange()
 		}
 	}

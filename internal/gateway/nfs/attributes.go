@@ -138,6 +138,12 @@ func (c *compound) getAttributes(requested bitmap) error {
 	if err != nil {
 		return err
 	}
+	if requested != (bitmap{}) && !c.reportSize(&c.current) {
+		if isRevalidation || c.hasLookup { // The request has had no effect, and is useless without attributes.
+			return errDelay
+		}
+		requested = bitmap{}
+	}
 	if isRevalidation && c.current.handle.kind == model.KindDirectory {
 		owner := c.client
 		changeTime := owner.remote.FetchEntryChangeTime(owner.remote.NewCallContext(), c.current.getRef())

@@ -89,6 +89,8 @@ type client struct {
 	missedNotifications map[lockNotification]struct{}
 	// changeCount numbers the drafts, and failureCount counts their failed publications.
 	changeCount, failureCount atomic.Uint64
+	// publicationSequences has, by a hash of the inode, the changeCount after the last publication.
+	publicationSequences [256]atomic.Uint64
 
 	mutex    sync.Mutex
 	presence presence

@@ -46,6 +46,8 @@ type compound struct {
 	ownReplacement *replacement
 
 	current, saved object
+	// hasLookup means that a LOOKUP has set the current file handle.
+	hasLookup bool
 	// failureResults, if not nil, follows the status of the operation that has failed.
 	failureResults io.WriterTo
 }

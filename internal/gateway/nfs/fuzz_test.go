@@ -15,7 +15,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/nfs/oncrpc"
 )
 
-func encodeRecord(f *testing.F, operations ...nfsv4.NfsArgop4) []byte {
+func encodeRecord(f testing.TB, operations ...nfsv4.NfsArgop4) []byte {
 	header := rpcv2.CallBody{
 		Rpcvers: 2, Prog: programNumber, Vers: programVersion, Proc: procedureCompound,
 		Cred: oncrpc.EncodeSystemAuth(&rpcv2.AuthsysParms{Machinename: "host", Gids: []uint32{1, 2}}),

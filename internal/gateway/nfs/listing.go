@@ -215,6 +215,9 @@ func (c *compound) appendEntry(directory model.InodeID, entry listedEntry, reque
 		switch {
 		case err == nil:
 			listed = c.client.makeObject(location, found.Stat)
+			if !c.reportSize(&listed) {
+				requested = requested.intersect(entryAttributes)
+			}
 		case remote.IsGone(err):
 			return nil
 		case remote.IsOutcomeUnknown(err):

@@ -2,6 +2,7 @@ package nfs
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -27,15 +28,23 @@ type lockState struct {
 	grantSequence uint64
 	// waiter is the owner's queued request, or nil.
 	waiter *lockWaiter
+	// advance has the last grant of the core. A waiter sets it before it is done.
+	advance session.DeferredAdvance
 }
 
 func isExclusive(held model.Range[model.LockMode]) bool { return held.Value == model.LockExclusive }
 
-// hasExclusiveLock requires the mutex of the openFile.
+// hasLockState requires the mutex of the openFile, as do hasLock and hasExclusiveLock.
+func (v *view) hasLockState(isSelected func(*lockState) bool) bool {
+	return slices.ContainsFunc(v.opens, func(open *openState) bool { return slices.ContainsFunc(open.locks, isSelected) })
+}
+
+func (v *view) hasLock() bool {
+	return v.hasLockState(func(l *lockState) bool { return len(l.ranges) > 0 })
+}
+
 func (v *view) hasExclusiveLock() bool {
-	return slices.ContainsFunc(v.opens, func(open *openState) bool {
-		return slices.ContainsFunc(open.locks, func(l *lockState) bool { return slices.ContainsFunc(l.ranges, isExclusive) })
-	})
+	return v.hasLockState(func(l *lockState) bool { return slices.ContainsFunc(l.ranges, isExclusive) })
 }
 
 // parseLock returns the lock that a request names, without an owner.
@@ -56,13 +65,47 @@ func parseLock(lockType nfsv4.NfsLockType4, offset, length uint64) (model.Lock, 
 // makeOwnerID is the same on every gateway.
 func makeOwnerID(owner string) uint64 { return xxhash.Sum64String(owner) | 1 }
 
-// setLock changes the locks of l in the core. The client drops the cache of the locked view only, so no other advances.
+// setLock changes the locks of l in the core. It advances no view: see finishGrant.
 func (l *lockState) setLock(
 	file *session.File, caller session.Caller, lock model.Lock, interrupt <-chan struct{},
 ) error {
 	lock.Owner = makeOwnerID(l.owner)
-	options := session.LockOptions{Interrupt: interrupt, CoversFile: func(*session.File) bool { return false }}
-	return file.SetLock(caller, lock, options)
+	return file.SetLock(caller, lock, session.LockOptions{Interrupt: interrupt, DeferredAdvance: &l.advance})
+}
+
+// lowerLock gives the core the weaker mode of lock after a grant that the client has not had. It publishes nothing.
+func (l *lockState) lowerLock(file *session.File, caller session.Caller, lock model.Lock) {
+	lock.Owner = makeOwnerID(l.owner)
+	options := session.LockOptions{IsUndo: true, DeferredAdvance: &session.DeferredAdvance{}}
+	_ = file.SetLock(caller, lock, options) // The core repeats it after a timeout.
+}
+
+// listWeakerParts returns the parts of lock of which l has less, each with the mode that l has.
+func (l *lockState) listWeakerParts(lock model.Lock) (parts []model.Lock) {
+	start := lock.Start
+	for _, held := range l.ranges.ListOverlaps(lock.Start, lock.End) {
+		if start < held.Start {
+			parts = append(parts, model.Lock{Start: start, End: held.Start})
+		}
+		if held.Value < lock.Mode {
+			parts = append(parts, model.Lock{Mode: held.Value, Start: max(start, held.Start), End: min(lock.End, held.End)})
+		}
+		start = held.End
+	}
+	if start < lock.End {
+		parts = append(parts, model.Lock{Start: start, End: lock.End})
+	}
+	return parts
+}
+
+// undoGrant leaves the core no more of lock than l has recorded.
+func (l *lockState) undoGrant(caller session.Caller, lock model.Lock) {
+	for _, part := range l.listWeakerParts(lock) {
+		l.lowerLock(l.getFile(), caller, part)
+	}
+	if lock.IsEntire(lock.Mode) && lock.Mode > l.flockMode {
+		l.lowerLock(l.getFile(), caller, makeFlock(l.flockMode))
+	}
 }
 
 func (l *lockState) getFile() *session.File { return l.open.files[0] }
@@ -72,30 +115,43 @@ func makeFlock(mode model.LockMode) model.Lock {
 }
 
 // acquireNewLock takes lock, of whose range l has no byte. If it fails, l has what it had. It reads no changing field.
+// It never waits for one kind of lock while it has the other, which the holder of the first can need.
 func (l *lockState) acquireNewLock(
 	file *session.File, caller session.Caller, lock model.Lock, interrupt <-chan struct{},
 ) error {
-	err := l.setLock(file, caller, lock, interrupt)
-	if err != nil || !lock.IsEntire(lock.Mode) {
-		return err
+	if !lock.IsEntire(lock.Mode) {
+		return l.setLock(file, caller, lock, interrupt)
 	}
-	err = l.setLock(file, caller, makeFlock(lock.Mode), interrupt)
-	if err != nil {
-		_ = l.setLock(file, caller, model.Lock{End: model.LockEnd}, nil) // The core repeats it after a timeout.
-	}
-	return err
-}
-
-// convertLock takes lock, which overlaps the ranges of l. It starts with the flock, because that can be undone.
-func (l *lockState) convertLock(caller session.Caller, lock model.Lock) (err error) {
-	if lock.IsEntire(lock.Mode) && lock.Mode > l.flockMode {
-		err = l.setLock(l.getFile(), caller, makeFlock(lock.Mode), nil)
+	for first, second := makeFlock(lock.Mode), lock; ; first, second = second, first {
+		err := l.setLock(file, caller, first, interrupt)
 		if err != nil {
 			return err
 		}
-		l.flockMode = lock.Mode
+		err = l.setLock(file, caller, second, nil)
+		if err == nil {
+			return nil
+		}
+		l.lowerLock(file, caller, model.Lock{Flock: first.Flock, End: model.LockEnd})
+		if interrupt == nil || !status.Is(err, status.WouldBlock) || isClosed(interrupt) {
+			return err
+		}
 	}
-	return l.setLock(l.getFile(), caller, lock, nil)
+}
+
+// convertLock takes lock, which overlaps the ranges of l. It starts with the flock, because that can be undone.
+func (l *lockState) convertLock(caller session.Caller, lock model.Lock) error {
+	raisesFlock := lock.IsEntire(lock.Mode) && lock.Mode > l.flockMode
+	if raisesFlock {
+		err := l.setLock(l.getFile(), caller, makeFlock(lock.Mode), nil)
+		if err != nil {
+			return err
+		}
+	}
+	err := l.setLock(l.getFile(), caller, lock, nil)
+	if err != nil && raisesFlock {
+		l.lowerLock(l.getFile(), caller, makeFlock(l.flockMode))
+	}
+	return err
 }
 
 // lowerFlock makes the flock of l no stronger than its weakest byte.
@@ -192,11 +248,16 @@ func (c *compound) lockRange(arguments *nfsv4.Lock4args) error {
 	if err != nil {
 		return err
 	}
-	defer c.client.unlockFile(c.client.lockFile(c.current.handle.inode))
+	if known, isKnown := arguments.Locker.(*nfsv4.Locker4_FALSE); isKnown && lock.Mode == model.LockShared {
+		c.publishBeforeRelease(known.LockOwner.LockStateid, lock)
+	}
+	file := c.client.lockFile(c.current.handle.inode)
+	defer c.client.unlockFile(file)
 	l, err := c.findLocker(arguments.Locker)
 	if err != nil {
 		return err
 	}
+	c.client.cancelOtherWaiters(file, l)
 	defer c.client.dropUnseenLockState(l)
 	c.current.stat = nil
 	switch {
@@ -236,15 +297,65 @@ func (c *compound) acquireLock(l *lockState, lock model.Lock, isBlocking bool) e
 		err = l.convertLock(caller, lock)
 	}
 	if err == nil {
-		c.client.recordLock(l, lock)
-		l.open.view.isUnverified.Store(false)
-		_ = c.client.storeGrant(l.open.view) // Without a record a takeover is still safe.
+		err = c.finishGrant(l, lock)
 	} else if status.Is(err, status.WouldBlock) && isBlocking && l.waiter == nil {
 		c.client.startWaiter(l, caller, lock, isNew)
 	}
 	// After an error the flock is at most stronger than the ranges, which excludes no less.
 	c.convertError(l.lowerFlock(caller))
 	return err
+}
+
+// finishGrant gives l lock, which the core holds, and advances its view. Only a LOCK that succeeds makes the client
+// drop its cache. After errDelay a waiter keeps it for the repetition of the request.
+func (c *compound) finishGrant(l *lockState, lock model.Lock) error {
+	v, caller := l.open.view, c.user.getCaller()
+	for _, held := range slices.Clone(l.ranges.ListOverlaps(lock.Start, lock.End)) { // A downgrade cannot be undone.
+		c.client.recordLock(l, model.Lock{
+			Mode: min(held.Value, lock.Mode), Start: max(held.Start, lock.Start), End: min(held.End, lock.End),
+		})
+	}
+	err := c.advanceView(l)
+	switch {
+	case err == nil:
+		v.endLag()
+		v.resetWriters()
+	case len(l.listWeakerParts(lock)) == 0: // No other owner can have changed its bytes.
+		v.sizeGate.setDeadline(0)
+		return nil
+	case errors.Is(err, errDelay):
+		close(c.client.addWaiter(l, caller, lock, claimTimeout).done)
+		return err
+	default:
+		l.undoGrant(caller, lock)
+		return err
+	}
+	c.client.recordLock(l, lock)
+	v.isUnverified.Store(false)
+	_ = c.client.storeGrant(v) // Without a record a takeover is still safe.
+	return nil
+}
+
+// publishBeforeRelease precedes an unlock or a downgrade of the range of lock by the owner with the stateid id. The
+// next write or close of a file reports an error.
+func (c *compound) publishBeforeRelease(id nfsv4.Stateid4, lock model.Lock) {
+	file := c.client.lockFile(c.current.handle.inode)
+	l, err := c.findLockState(id)
+	if err != nil {
+		c.client.unlockFile(file)
+		return
+	}
+	v, grantSequence, held := l.open.view, l.grantSequence, l.ranges.ListOverlaps(lock.Start, lock.End)
+	endsExclusiveLock := slices.ContainsFunc(held, isExclusive)
+	// The core saves with the release, in one command, but knows nothing of the siblings.
+	isReleased := endsExclusiveLock || len(held) > 0 && lock.Mode == model.LockNone
+	if isReleased && v.getContent() != nil && (v.lag.isOutdated.Load() || v.draft.isMixed || len(file.views) > 1) {
+		c.convertError(c.publishOpenView(v))
+	}
+	c.client.unlockFile(file)
+	if endsExclusiveLock {
+		c.convertError(c.publishGuardedViews(v, grantSequence))
+	}
 }
 
 // denyLock fails with conflict, whose owner the core does not know by name.
@@ -267,18 +378,14 @@ func (c *compound) unlockRange(arguments *nfsv4.Locku4args) error {
 		return err
 	}
 	lock.Mode, c.current.stat = model.LockNone, nil
-	file := c.client.lockFile(c.current.handle.inode)
+	c.publishBeforeRelease(arguments.LockStateid, lock)
+	defer c.client.unlockFile(c.client.lockFile(c.current.handle.inode))
 	l, err := c.findLockState(arguments.LockStateid)
-	if err == nil && slices.ContainsFunc(l.ranges.ListOverlaps(lock.Start, lock.End), isExclusive) {
-		grantSequence := l.grantSequence
-		c.client.unlockFile(file)
-		c.convertError(c.publishGuardedViews(grantSequence)) // The next write or close of that file reports an error.
-		file = c.client.lockFile(c.current.handle.inode)
-		l, err = c.findLockState(arguments.LockStateid)
-	}
-	defer c.client.unlockFile(file)
 	if err != nil {
 		return err
+	}
+	if w := l.waiter; w != nil && w.lock.Start < lock.End && lock.Start < w.lock.End {
+		c.client.cancelWaiter(l) // The unlock would also end its grant.
 	}
 	// The lock ends also if the publication fails, or goes on in the background.
 	err = l.setLock(l.getFile(), c.user.getCaller(), lock, nil)

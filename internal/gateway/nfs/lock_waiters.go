@@ -34,28 +34,62 @@ type lockWaiter struct {
 	err  error
 }
 
-// startWaiter follows the denial of a blocking request. A conversion is not queued, because its grant cannot be undone.
+// startWaiter follows the denial of a blocking request. A conversion is not queued, because it can include a downgrade.
 func (c *client) startWaiter(l *lockState, caller session.Caller, lock model.Lock, isNew bool) {
 	handle, file := l.open.view.handle, l.getFile()
 	if !isNew || c.findCallbackSession() == nil {
 		time.AfterFunc(conversionRetryDelay, func() { c.notifyLock(handle, l.owner) })
 		return
 	}
-	w := &lockWaiter{lock: lock, caller: caller, interrupt: make(chan struct{}), done: make(chan struct{})}
-	w.expiry = time.AfterFunc(waiterLifetime, func() {
-		defer c.unlockFile(c.lockFile(handle.inode))
-		if l.waiter == w {
-			c.cancelWaiter(l)
-			c.dropUnseenLockState(l)
-		}
-	})
-	l.waiter = w
+	w := c.addWaiter(l, caller, lock, waiterLifetime)
 	go func() { // The end of the core also ends the wait.
 		w.err = l.acquireNewLock(file, caller, lock, w.interrupt)
 		w.expiry.Reset(claimTimeout)
 		close(w.done)
 		c.notifyLock(handle, l.owner)
 	}()
+}
+
+// addWaiter gives l a waiter that is cancelled after timeout.
+func (c *client) addWaiter(l *lockState, caller session.Caller, lock model.Lock, timeout time.Duration) *lockWaiter {
+	w := &lockWaiter{lock: lock, caller: caller, interrupt: make(chan struct{}), done: make(chan struct{})}
+	w.expiry = time.AfterFunc(timeout, func() {
+		defer c.unlockFile(c.lockFile(l.open.view.handle.inode))
+		if l.waiter == w {
+			c.cancelWaiter(l)
+			c.dropUnseenLockState(l)
+		}
+	})
+	l.waiter = w
+	return w
+}
+
+// cancelOtherWaiters precedes a request of l. Linux gives the owner of an abandoned request to its next one, in any
+// open of file. The core would grant both as one lock, which the expiry of the waiter would end.
+func (c *client) cancelOtherWaiters(file *openFile, l *lockState) {
+	var abandoned []*lockState
+	for _, v := range file.views {
+		for _, open := range v.opens {
+			for _, other := range open.locks {
+				if other != l && other.owner == l.owner && other.waiter != nil {
+					abandoned = append(abandoned, other)
+				}
+			}
+		}
+	}
+	for _, other := range abandoned {
+		c.cancelWaiter(other)
+		c.dropUnseenLockState(other)
+	}
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
 }
 
 // pollWaiter answers a repetition of the request of the waiter of l, and ends that waiter if it has a result.
@@ -82,13 +116,8 @@ func (c *client) cancelWaiter(l *lockState) {
 	<-w.done
 	l.waiter = nil
 	w.expiry.Stop()
-	if w.err != nil {
-		return
-	}
-	// The core repeats an unlock after a timeout, and the other errors are those of the view.
-	_ = l.setLock(l.getFile(), w.caller, model.Lock{Start: w.lock.Start, End: w.lock.End}, nil)
-	if w.lock.IsEntire(w.lock.Mode) {
-		_ = l.setLock(l.getFile(), w.caller, makeFlock(model.LockNone), nil)
+	if w.err == nil {
+		l.undoGrant(w.caller, w.lock)
 	}
 }
 

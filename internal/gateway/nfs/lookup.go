@@ -14,7 +14,7 @@ func (c *compound) lookupName(name string) error {
 	}
 	entry, err := c.client.core.LookupName(location, remote.LookupOptions{})
 	if err == nil {
-		c.current = c.client.makeObject(location, entry.Stat)
+		c.current, c.hasLookup = c.client.makeObject(location, entry.Stat), true
 	}
 	return err
 }

@@ -17,6 +17,9 @@ import (
 // maxCreateAttemptCount bounds the retries of an open whose name other hosts keep creating and removing.
 const maxCreateAttemptCount = 16
 
+// maxLookupAttemptCount bounds the lookups of an open whose file the host keeps closing.
+const maxLookupAttemptCount = 16
+
 // openState is the opens of one view by one owner, which on Linux is one user. The mutex of the openFile guards it.
 type openState struct {
 	*state
@@ -24,6 +27,9 @@ type openState struct {
 	owner string
 	uid   uint32
 	mode  openMode
+	// hasReadWriteOpen means that mode is more than the union of read-only and write-only opens.
+	hasReadWriteOpen bool
+	writers          writers
 	// mayRead means that an OPEN for reading has passed the check of permissions. It needs no mutex.
 	mayRead atomic.Bool
 	// files has one File of the core, and another after an upgrade to writing. It is empty if the view is lost.
@@ -51,6 +57,8 @@ type openCall struct {
 	isExclusive bool
 	// isReclaim is also set for the repetition of a create that has applied.
 	isReclaim bool
+	// isByName means that the open shows whether it has O_CREAT. isReopen is set for one that has no name to look up.
+	isByName, isReopen bool
 	// delegationRequest is one of the values OPEN4_SHARE_ACCESS_WANT_*.
 	delegationRequest uint32
 
@@ -81,6 +89,7 @@ func (c *compound) openFile(arguments *nfsv4.Open4args) error {
 	c.recordOpener()
 	switch claim := arguments.Claim.(type) {
 	case *nfsv4.OpenClaim4_CLAIM_NULL:
+		call.isByName = true
 		return call.openName(claim.File)
 	case *nfsv4.OpenClaim4_CLAIM_FH:
 		return call.openHandle()
@@ -112,6 +121,38 @@ func (c *openCall) parseCreation(flag nfsv4.Openflag4) (err error) {
 
 func (c *openCall) truncates() bool {
 	return c.mode.hasWrite() && c.creation != nil && c.creation.size != nil && *c.creation.size == 0
+}
+
+func (c *openCall) lacksCreate() bool { return c.isByName && c.creation == nil }
+
+// getStrongestMode returns that of the descriptors of o.
+func (o *openState) getStrongestMode() openMode {
+	if o.mode == readWriteMode && !o.hasReadWriteOpen {
+		return writeMode
+	}
+	return o.mode
+}
+
+func (c *client) getPublicationSequence(inode model.InodeID) *atomic.Uint64 {
+	return &c.publicationSequences[uint64(inode)%uint64(len(c.publicationSequences))]
+}
+
+// lockAfterLookup is lockForOpen, which it calls for the result of lookup. A host can send a CLOSE after its close has
+// returned, beside the next OPEN. The lookup is then repeated, because it can lack what that CLOSE has published.
+func (c *openCall) lockAfterLookup(lookup func() (model.InodeID, error)) (*openFile, error) {
+	for range maxLookupAttemptCount {
+		sequence := c.client.changeCount.Load()
+		inode, err := lookup()
+		if err != nil {
+			return nil, err
+		}
+		file, err := c.lockForOpen(inode)
+		if err != nil || c.client.getPublicationSequence(inode).Load() <= sequence {
+			return file, err
+		}
+		c.client.unlockFile(file)
+	}
+	return nil, errDelay
 }
 
 func (c *openCall) makeLookupOptions() remote.LookupOptions {
@@ -178,33 +219,41 @@ func (c *openCall) acceptRepeatedCreation(location model.Location) error {
 }
 
 func (c *openCall) openExisting(location model.Location) error {
-	entry, err := c.client.core.LookupName(location, c.makeLookupOptions())
-	switch {
-	case err != nil:
-		return err
-	case c.isExclusive:
-		return statusError(nfsv4.NFS4ERR_EXIST)
-	case isEndpoint(entry.Stat.Kind): // Linux then looks the name up. It reports NFS4ERR_WRONG_TYPE as EIO.
-		return statusError(nfsv4.NFS4ERR_SYMLINK)
-	case entry.Stat.Kind != model.KindFile:
-		return checkRegularKind(entry.Stat.Kind)
-	case c.truncates():
-		c.results.Attrset = listAttributes(nfsv4.FATTR4_SIZE).listWords()
-	}
-	file, err := c.lockForOpen(entry.Stat.Inode)
+	var entry session.Entry
+	file, err := c.lockAfterLookup(func() (_ model.InodeID, err error) {
+		entry, err = c.client.core.LookupName(location, c.makeLookupOptions())
+		switch {
+		case err != nil:
+			return 0, err
+		case c.isExclusive:
+			return 0, statusError(nfsv4.NFS4ERR_EXIST)
+		case isEndpoint(entry.Stat.Kind): // Linux then looks the name up. It reports NFS4ERR_WRONG_TYPE as EIO.
+			return 0, statusError(nfsv4.NFS4ERR_SYMLINK)
+		}
+		return entry.Stat.Inode, checkRegularKind(entry.Stat.Kind)
+	})
 	if err != nil {
 		return err
 	}
 	defer c.client.unlockFile(file)
+	if c.truncates() {
+		c.results.Attrset = listAttributes(nfsv4.FATTR4_SIZE).listWords()
+	}
 	if joined := file.findJoinedView(c, c.truncates(), &entry.Snapshot.Stat); joined != nil {
 		return c.joinView(file, joined)
+	}
+	if c.truncates() && c.checkAccess(entry.Stat.Attributes) == nil {
+		c.publishEarlierAppends(&view{handle: fileHandle{inode: file.inode}})
 	}
 	opened, err := c.openEntry(location, &entry)
 	if err != nil {
 		return err
 	}
-	handle := numberHandle(file.views, c.client.makeHandle(location, new(opened.GetStat())))
-	return c.finishOpen(file, &view{handle: handle, file: opened}, opened, c.truncates())
+	stat := opened.GetStat()
+	added := &view{handle: numberHandle(file.views, c.client.makeHandle(location, &stat)), file: opened}
+	added.usage.lacksCreate = c.lacksCreate() && !c.isReclaim
+	added.usage.mayBeRewrite = added.usage.lacksCreate && c.mode == writeMode && stat.Size == 0
+	return c.finishOpen(file, added, opened, c.truncates())
 }
 
 func (c *openCall) openEntry(location model.Location, entry *session.Entry) (*session.File, error) {
@@ -262,31 +311,50 @@ func (c *openCall) openHandle() error {
 	if handle.kind != model.KindFile {
 		return checkRegularKind(handle.kind)
 	}
-	location, entry, err := c.client.lookupHandle(handle, c.makeLookupOptions())
-	if isUnreachable(err) {
-		return c.client.redirectOpen(handle)
-	}
+	err := c.classifyAttempt()
 	if err != nil {
 		return err
 	}
-	file, err := c.lockForOpen(handle.inode)
+	var location model.Location
+	var entry session.Entry
+	var lookupErr error
+	file, err := c.lockAfterLookup(func() (model.InodeID, error) {
+		location, entry, lookupErr = c.client.lookupHandle(handle, c.makeLookupOptions())
+		switch {
+		case !isUnreachable(lookupErr):
+			return handle.inode, lookupErr
+		case c.isReopen:
+			return handle.inode, nil
+		}
+		return 0, c.redirectOpen()
+	})
 	if err != nil {
 		return err
 	}
 	defer c.client.unlockFile(file)
+	existing := findView(file.views, handle)
+	if existing != nil && c.canReopen(existing) {
+		return c.joinView(file, existing)
+	}
+	if lookupErr != nil {
+		return c.redirectOpen()
+	}
 	newest := &entry.Snapshot.Stat
 	// Only an open by name shows whether it truncates.
-	switch existing := findView(file.views, handle); {
+	switch {
 	case existing != nil && existing.accepts(c, true, newest):
 		return c.joinView(file, existing)
-	case existing != nil, file.findJoinedView(c, false, newest) != nil, !c.canStartFrom(newest):
-		return c.client.redirectOpen(handle)
+	case existing != nil:
+		return c.redirectOpen()
 	case c.mode.hasWrite() && handle.incarnation != c.client.getIncarnation():
 		// The client can be resuming a view whose committed writes have become a conflict copy.
-		return c.client.redirectOpen(handle)
+		return c.redirectOpen()
+	case c.isReopen: // The root of a bind mount keeps its handle across revisions.
+	case file.findJoinedView(c, false, newest) != nil, !c.canStartFrom(newest), c.mode == writeMode && newest.Size == 0:
+		return c.redirectOpen()
 	}
 	opened, err := c.openEntry(location, &entry)
-	if err == nil && c.canStartFrom(new(opened.GetStat())) {
+	if err == nil && (c.isReopen || c.canStartFrom(new(opened.GetStat()))) {
 		return c.finishOpen(file, &view{handle: handle, file: opened}, opened, false)
 	}
 	if err == nil {
@@ -294,7 +362,12 @@ func (c *openCall) openHandle() error {
 	} else if !remote.IsGone(err) {
 		return err
 	}
-	return c.client.redirectOpen(handle)
+	return c.redirectOpen()
+}
+
+// canReopen reports whether c is another open of v, as through /dev/stdout. No writer changes the snapshot of a reader.
+func (c *openCall) canReopen(v *view) bool {
+	return c.isReopen && v.getContent() != nil && (v.getMode().hasWrite() || !c.mode.hasWrite())
 }
 
 // canStartFrom reports whether the open can make stat the view of the current file handle. A takeover needs the handle
@@ -335,6 +408,8 @@ func (c *openCall) finishOpen(file *openFile, v *view, opened *session.File, has
 	if c.deny&^open.getDeny() != 0 {
 		open.reservations, c.keepsReservations = append(open.reservations, c.reservations...), true
 	}
+	open.recordWriter(c)
+	open.hasReadWriteOpen = open.hasReadWriteOpen || c.mode == readWriteMode
 	open.mode, open.hasChanged = open.mode|c.mode, open.hasChanged || hasChanged
 	open.mayRead.Store(open.mode.hasRead())
 	v.updateMode()
@@ -414,10 +489,18 @@ func (c *compound) downgradeOpen(arguments *nfsv4.OpenDowngrade4args) error {
 // lowerMode follows the close of a descriptor. It publishes what the open has changed, or what the last writer leaves.
 func (c *compound) lowerMode(open *openState, mode openMode) error {
 	v, wasWriter := open.view, open.mode.hasWrite()
-	open.mode = mode
+	wasReadWrite := open.hasReadWriteOpen
+	isReaderClose := mode.hasWrite() && !wasReadWrite
+	open.mode, open.hasReadWriteOpen = mode, open.hasReadWriteOpen && mode == readWriteMode
+	if !mode.hasWrite() {
+		open.writers = writers{}
+	}
 	v.updateMode()
-	if v.file == nil || !open.hasChanged && (!wasWriter || v.getMode().hasWrite()) {
+	if v.file == nil || isReaderClose || !open.hasChanged && (!wasWriter || v.getMode().hasWrite()) {
 		return nil
+	}
+	if !wasReadWrite && v.awaitsEditor(open) { // Read-write opens share their content, so any close publishes it.
+		return v.file.StageDraft(c.user.getCaller())
 	}
 	err := c.publishOpenView(v)
 	open.hasChanged = err != nil

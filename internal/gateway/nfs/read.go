@@ -29,7 +29,7 @@ func (c *compound) readFile(arguments *nfsv4.Read4args) error {
 	if err != nil {
 		return err
 	}
-	return c.appendContent(v.getContent(), arguments)
+	return c.appendView(v, arguments)
 }
 
 func (c *compound) readWithoutOpen(arguments *nfsv4.Read4args) error {
@@ -42,7 +42,7 @@ func (c *compound) readWithoutOpen(arguments *nfsv4.Read4args) error {
 		if err != nil {
 			return err
 		}
-		return c.appendContent(v.file, arguments)
+		return c.appendView(v, arguments)
 	}
 	opened, err := c.openHandleRevision()
 	if err != nil {
@@ -52,11 +52,22 @@ func (c *compound) readWithoutOpen(arguments *nfsv4.Read4args) error {
 	return c.appendContent(opened, arguments)
 }
 
-// appendContent reads straight into the reply. file is nil for a lost or unverified view.
-func (c *compound) appendContent(file *session.File, arguments *nfsv4.Read4args) error {
-	if file == nil {
-		return errIO
+// appendView reads again if v has advanced meanwhile, so that no reply has new bytes with the old end of the file.
+func (c *compound) appendView(v *view, arguments *nfsv4.Read4args) error {
+	for start := len(c.reply.Bytes); ; c.reply.Bytes = c.reply.Bytes[:start] {
+		if v.getContent() == nil || arguments.Offset < v.lag.readableOffset.Load() {
+			return errIO
+		}
+		replacementCount := v.file.GetStatus().Advances.Replacements
+		err := c.appendContent(v.file, arguments)
+		if err != nil || v.file.GetStatus().Advances.Replacements == replacementCount {
+			return err
+		}
 	}
+}
+
+// appendContent reads straight into the reply.
+func (c *compound) appendContent(file *session.File, arguments *nfsv4.Read4args) error {
 	size := file.GetStat().Size
 	offset := min(arguments.Offset, size)
 	byteCount := int(min(uint64(arguments.Count), maxTransferBytes, size-offset))

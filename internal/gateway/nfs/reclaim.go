@@ -84,6 +84,13 @@ func (c *openCall) reclaimOpen() (err error) {
 		return errStale
 	}
 	v := &view{handle: handle}
+	v.usage.isReclaimed = true
+	if stored := t.storedViews[handle]; stored != nil && stored.MergesAppends {
+		v.lag.isOutdated.Store(true)
+		v.lag.mergesAppends.Store(true)
+		v.lag.readableOffset.Store(stored.ReadableOffset)
+		v.lag.isTruncated = true
+	}
 	err = c.continueView(t, v)
 	if isTimeout(err) {
 		return errDelay
@@ -166,7 +173,13 @@ func (c *openCall) restoreView(t *takeover, v *view, remains *session.Remains) e
 		request := &remains.Draft.Request
 		v.draft.isRewrite, v.draft.author, v.draft.guardFiles = request.IsRewrite, request.User, request.GuardFiles
 		v.draft.wasLocked = request.Locked
-		c.client.setCommitted(v, !request.IsRewrite && len(request.Writes) > 0)
+		v.draft.savedSize, v.draft.firstOffset = request.BaseSize, request.BaseSize
+		v.draft.hasTruncation, v.draft.isCommitted = request.Retained < request.BaseSize, true
+		if request.Base > 0 && restored.IsExtension() {
+			v.draft.isEdit = false
+			v.draft.appended = model.Ranges[bool]{{Start: request.BaseSize, End: request.Size, Value: true}}
+		}
+		c.client.setCommitted(v, !request.IsRewrite && (len(request.Writes) > 0 || request.Base > 0))
 	}
 	return nil
 }

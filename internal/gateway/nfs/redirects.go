@@ -2,6 +2,7 @@ package nfs
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,13 +19,18 @@ import (
 // LOOKUP returns it again once each refusal has been followed by an OPEN by name, and writerDelay has passed.
 
 const (
-	maxRedirectCount = 4096
+	maxRedirectCount    = 4096
+	maxAttemptKindCount = 16
 	// unusedViewFlag marks the view numbers of those handles. The others are small, and reused so that caches stay valid.
 	unusedViewFlag = 1 << 31
 	// unusedViewCount bounds them for one revision, since a client keeps an inode for each in one hash chain.
 	unusedViewCount = 256
 	// writerDelay covers an OPEN by name that another process has sent before the last attempt.
 	writerDelay = time.Second
+	// refusedAttemptCount is the number of refusals after which Linux makes its last attempt.
+	refusedAttemptCount = 2
+	// minRetryDelay is below the time after which Linux repeats a request that has got NFS4ERR_DELAY.
+	minRetryDelay = 50 * time.Millisecond
 )
 
 // redirect describes a file of which the server has refused a handle.
@@ -37,6 +43,48 @@ type redirect struct {
 	lookupCount uint32
 	// lastHandle is that which the host has last been given for the name.
 	lastHandle fileHandle
+	// attempts has the OPENs by handle that have been refused since the last request by name.
+	attempts map[openAttempt]attemptHistory
+}
+
+// openAttempt is what the attempts of one open by handle have in common.
+type openAttempt struct {
+	handle fileHandle
+	uid    uint32
+	mode   openMode
+}
+
+type attemptHistory struct {
+	refusalCount int
+	// retryTime, on clock.Now, is 0 until an attempt has been delayed.
+	retryTime time.Duration
+}
+
+func (c *openCall) describeAttempt() openAttempt {
+	return openAttempt{c.current.handle, c.user.uid, c.mode}
+}
+
+// classifyAttempt sets c.isReopen for the last attempt of an open through /proc/PID/fd or a bind-mounted file, which
+// repeats its handle. The first attempts of several processes look alike, so that one is delayed. The host repeats it
+// only after its other processes have had the time to open by name.
+func (c *openCall) classifyAttempt() error {
+	r, attempt := c.client.findRedirect(c.current.handle), c.describeAttempt()
+	if r == nil {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch history := r.attempts[attempt]; {
+	case history.refusalCount < refusedAttemptCount:
+		return nil
+	case history.retryTime == 0:
+		r.attempts[attempt] = attemptHistory{history.refusalCount, clock.Now() + minRetryDelay}
+	case clock.Now() >= history.retryTime:
+		delete(r.attempts, attempt)
+		c.isReopen, r.awaitedOpenCount = true, max(r.awaitedOpenCount-history.refusalCount, 0)
+		return nil
+	}
+	return errDelay
 }
 
 // listRedirectKeys has two results, because the name can get another inode, and the inode another name.
@@ -56,14 +104,48 @@ func (c *client) findRedirect(handle fileHandle) *redirect {
 }
 
 // redirectOpen refuses an OPEN by handle.
-func (c *client) redirectOpen(handle fileHandle) error { return c.refuseHandle(handle, 1) }
+func (c *openCall) redirectOpen() error {
+	err, attempt := c.client.refuseHandle(c.current.handle, 1), c.describeAttempt()
+	if r := c.client.findRedirect(attempt.handle); r != nil && !c.isReopen {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if len(r.attempts) >= maxAttemptKindCount {
+			clear(r.attempts)
+		}
+		r.attempts[attempt] = attemptHistory{refusalCount: r.attempts[attempt].refusalCount + 1}
+	}
+	return err
+}
+
+// redirectToWriter refuses a change by name if the host writes the file through another handle. Linux then repeats the
+// call through that one, and first flushes its pages, which would otherwise undo the change.
+func (c *compound) redirectToWriter() error {
+	hasWriter := func(v *view) bool { return v.getMode().hasWrite() }
+	if !slices.ContainsFunc(c.client.listViews(c.current.handle.inode), hasWriter) {
+		return nil
+	}
+	newest, err := c.client.findNewest(c.current.handle)
+	if err != nil {
+		return convertGone(err)
+	}
+	shown := c.client.findShownView(newest.stat)
+	if shown == nil || !shown.getMode().hasWrite() || shown.handle == c.current.handle {
+		return nil
+	}
+	if r := c.client.findRedirect(c.current.handle); r != nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.awaitedOpenCount, r.writerTime = 0, 0
+	}
+	return errStale
+}
 
 // refuseHandle returns the error for a request with handle, whose repetition has openCount OPENs by name.
 func (c *client) refuseHandle(handle fileHandle, openCount int) error {
 	c.mutex.Lock()
 	r := c.findRedirect(handle)
 	if r == nil {
-		r = &redirect{lookupCount: rand.Uint32()}
+		r = &redirect{lookupCount: rand.Uint32(), attempts: map[openAttempt]attemptHistory{}}
 	}
 	for _, key := range listRedirectKeys(handle) {
 		c.redirects.setValue(key, r)
@@ -85,6 +167,7 @@ func (c *client) recordOpenByName(location model.Location, result fileHandle) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.lastHandle = result
+	clear(r.attempts)
 	if r.awaitedOpenCount > 0 {
 		r.awaitedOpenCount, r.writerTime = r.awaitedOpenCount-1, clock.Now()+writerDelay
 	}
@@ -100,6 +183,7 @@ func (c *client) selectLookupHandle(plain fileHandle, shown *view) fileHandle {
 	views := c.listViews(plain.inode)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	clear(r.attempts)
 	if shown != nil && shown.getMode().hasWrite() && r.awaitedOpenCount == 0 && clock.Now() >= r.writerTime {
 		r.lastHandle = shown.handle
 	} else {

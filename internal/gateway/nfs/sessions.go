@@ -32,8 +32,12 @@ type protocolSession struct {
 	id     sessionID
 	client *client
 	limits nfsv4.ChannelAttrs4
-	// slots is guarded by the mutex of the client.
-	slots       []slot
+	// The mutex of the client guards these three. No slot from usedSlotCount on has had a request, and eventCount orders
+	// the starts and the ends of requests.
+	slots         []slot
+	usedSlotCount uint32
+	eventCount    uint64
+
 	backchannel backchannel
 }
 
@@ -46,7 +50,8 @@ type slot struct {
 	// done is nil unless a retransmission waits for the running request.
 	done chan struct{}
 	// reply answers a repetition. It is empty before the first request.
-	reply []byte
+	reply   []byte
+	reports slotReports
 }
 
 func (c *compound) createSession(arguments *nfsv4.CreateSession4args) error {
@@ -217,6 +222,7 @@ func (c *compound) beginRequest(arguments *nfsv4.Sequence4args) error {
 		return errDelay
 	}
 	used.sequence, used.digest, used.isRunning = arguments.SaSequenceid, digest, true
+	found.releaseReports(used, arguments.SaSlotid, arguments.SaHighestSlotid)
 	c.client, c.session, c.slot, c.mustCache = owner, found, used, arguments.SaCachethis
 	owner.presence.recordRequest(1)
 	owner.presence.conn = c.conn
@@ -253,7 +259,8 @@ func (c *compound) finishRequest(reply []byte, countOffset int) {
 	if c.slot.done != nil {
 		close(c.slot.done)
 	}
-	c.slot.isRunning, c.slot.done = false, nil
+	c.session.eventCount++
+	c.slot.isRunning, c.slot.done, c.slot.reports.endTime = false, nil, c.session.eventCount
 	if len(reply) <= maxCachedReplyBytes {
 		c.slot.reply = append(c.slot.reply[:0], reply...)
 		return

@@ -112,16 +112,40 @@ func (c *compound) setAttributes(arguments *nfsv4.Setattr4args) error {
 		return err
 	}
 	if change.size != nil {
-		err = c.changeContent(arguments.Stateid, func(v *view) error { return c.resizeView(v, *change.size) })
+		isOpening := *change.size == 0 && change.mask&protocol.SetModifyTime == 0 // ftruncate also lists that time.
+		err = c.changeContent(arguments.Stateid, func(v *view, open *openState) error {
+			return c.resizeView(v, open, *change.size, isOpening)
+		})
 		if !change.hasExplicitTime { // The publication of the size sets the time.
 			change.mask &^= protocol.SetModifyTime
 		}
+	}
+	if change.size == nil {
+		err = c.prepareTimeChange(change)
 	}
 	if err == nil && change.mask != 0 {
 		err = c.changeAttributes(change)
 	}
 	change.listed.appendTo(c.reply)
 	return err
+}
+
+// prepareTimeChange precedes a change without a size.
+func (c *compound) prepareTimeChange(change *attributeChange) error {
+	handle := c.current.handle
+	if handle.kind != model.KindFile || change.mask&protocol.SetModifyTime == 0 {
+		return nil
+	}
+	file := c.client.lockFile(handle.inode)
+	defer c.client.unlockFile(file)
+	switch v := findView(file.views, handle); {
+	case v == nil && change.hasExplicitTime:
+		return c.redirectToWriter()
+	case v != nil && v.file != nil && change.mask == protocol.SetModifyTime && !change.hasExplicitTime:
+		// This is an ftruncate to the size that the host has cached. After that of resizeLog it shows a second rewriter.
+		v.draft.isMixed = v.draft.isMixed || v.isTruncating() && !v.draft.isEdit
+	}
+	return nil
 }
 
 func (c *compound) changeAttributes(change *attributeChange) error {
@@ -145,6 +169,9 @@ func (c *compound) changeAttributes(change *attributeChange) error {
 	var stat model.Stat
 	if isWritten {
 		_, err = v.file.SetAttributes(c.user.getCaller(), request)
+		if err == nil && v.file.GetStatus().IsDirty { // The draft can carry them, and a client does not repeat them.
+			err = v.file.StageDraft(c.user.getCaller())
+		}
 	} else {
 		stat, err = c.client.core.SetAttributes(c.user.getCaller(), request)
 	}

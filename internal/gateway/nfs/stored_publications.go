@@ -3,8 +3,10 @@ package nfs
 import (
 	"maps"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 // A view can publish an edit while its writers stay open, as when they unlock another file. Its handle still has the
@@ -37,17 +39,44 @@ func (c *client) storeRevision(v *view, isGrant bool) error {
 	stored := protocol.StoredView{Handle: v.handle.appendFields(nil), IsPublication: true, IsGrant: isGrant}
 	stat := &stored.Snapshot.Stat
 	*stat = v.file.GetSavedSnapshot().Stat
-	if stat.Inode != v.handle.inode || v.handle.isExtendedBy(stat) { // A conflict copy has another inode.
+	// A conflict copy has another inode, and a view that merges its appends has its own record.
+	if stat.Inode != v.handle.inode || v.handle.isExtendedBy(stat) || v.lag.mergesAppends.Load() {
 		return nil
 	}
+	return c.storeRecord(v, &stored, func(previous viewRecord) bool {
+		return previous.isPublication && !previous.isGrant && stat.AppendBase <= previous.revision
+	})
+}
+
+// storeEnd records that v merges its appends, and that the host has cached content for it. It requires the mutex of the
+// openFile.
+func (c *client) storeEnd(v *view, content model.Snapshot) error {
+	if version.GetActive() < 5 {
+		return nil
+	}
+	stored := &protocol.StoredView{
+		Handle: v.handle.appendFields(nil), File: v.file.GetFileRef(), Snapshot: content,
+		MergesAppends: true, ReadableOffset: v.lag.readableOffset.Load(),
+	}
+	if stored.Msgsize() > maxStoredViewBytes {
+		stored.ReadableOffset = content.Stat.Size / minPageBytes * minPageBytes
+		stored.Snapshot.Extents = content.Extents.Clip(stored.ReadableOffset, content.Stat.Size)
+	}
+	return c.storeRecord(v, stored, func(viewRecord) bool { return false })
+}
+
+// isLongSnapshot reports whether content is too costly to stage and to store for each append.
+func isLongSnapshot(content model.Snapshot) bool { return content.Msgsize() > maxStoredViewBytes/4 }
+
+// storeRecord replaces the record of v by stored, unless isSufficient accepts that.
+func (c *client) storeRecord(v *view, stored *protocol.StoredView, isSufficient func(previous viewRecord) bool) error {
 	s := &c.viewStore
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.setLease(c.remote.GetLease())
 	records := maps.Collect(maps.All(s.getRecords()))
 	previous, hasRecord := records[v.handle]
-	isSufficient := previous.isPublication && !previous.isGrant && stat.AppendBase <= previous.revision
-	if isSufficient || s.lease.IsFenced() || !hasRecord && len(records) >= protocol.MaxStoredViewCount {
+	if isSufficient(previous) || s.lease.IsFenced() || !hasRecord && len(records) >= protocol.MaxStoredViewCount {
 		return nil
 	}
 	if !hasRecord { // After an unknown outcome the record must still be removed with its view.
@@ -55,8 +84,8 @@ func (c *client) storeRevision(v *view, isGrant bool) error {
 		possible[v.handle] = viewRecord{isPublication: true}
 		s.records.Store(&possible)
 	}
-	records[v.handle] = makeViewRecord(&stored)
-	return c.sendStoredViews(&protocol.StoreViewsRequest{Added: []protocol.StoredView{stored}}, records)
+	records[v.handle] = makeViewRecord(stored)
+	return c.sendStoredViews(&protocol.StoreViewsRequest{Added: []protocol.StoredView{*stored}}, records)
 }
 
 // addPublication returns handle with the last revision that its view is known to have reached. Without isCertain, the

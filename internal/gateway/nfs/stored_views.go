@@ -38,13 +38,15 @@ type viewStore struct {
 }
 
 type viewRecord struct {
-	revision               model.Revision
-	byteCount              int
-	isPublication, isGrant bool
+	revision                      model.Revision
+	byteCount                     int
+	isPublication, isGrant, isEnd bool
 }
 
 func makeViewRecord(stored *protocol.StoredView) viewRecord {
-	return viewRecord{stored.Snapshot.Stat.Revision, stored.Msgsize(), stored.IsPublication, stored.IsGrant}
+	return viewRecord{
+		stored.Snapshot.Stat.Revision, stored.Msgsize(), stored.IsPublication, stored.IsGrant, stored.MergesAppends,
+	}
 }
 
 func (s *viewStore) getRecords() map[fileHandle]viewRecord {
@@ -82,7 +84,7 @@ func (c *client) storeViews() {
 		current := map[*view]model.Revision{}
 		var stable []*view
 		for _, v := range c.listAllViews() {
-			if !v.isClean() || v.getMode().hasWrite() && !v.hasSavedContent() {
+			if !v.isClean() || v.lag.mergesAppends.Load() || v.getMode().hasWrite() && !v.hasSavedContent() {
 				continue
 			}
 			current[v] = v.file.GetStat().Revision
@@ -141,6 +143,9 @@ func (c *client) updateStoredViews(added []*view) error {
 
 func (c *client) isRecordCurrent(handle fileHandle, record viewRecord) bool {
 	v := c.findView(handle)
+	if record.isEnd {
+		return v != nil && v.lag.mergesAppends.Load()
+	}
 	if record.isPublication {
 		return v != nil && (record.isGrant || v.getMode().hasWrite())
 	}
@@ -209,7 +214,7 @@ func (c *client) sendStoredViews(request *protocol.StoreViewsRequest, records ma
 	}
 	s.records.Store(&records)
 	for _, added := range request.Added {
-		if !added.IsPublication {
+		if !added.IsPublication && !added.MergesAppends {
 			storedSnapshotCounter.Inc()
 		}
 	}

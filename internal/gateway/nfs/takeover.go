@@ -229,6 +229,8 @@ func (c *compound) publishRestoredViews(unlockedFiles []model.InodeID) (err erro
 		file := c.client.lockFile(v.handle.inode)
 		if v.draft.sequence == restoredSequence && (!v.getMode().hasWrite() || v.followsUnlock(unlockedFiles)) {
 			err = preferTimeout(err, c.publishOpenView(v))
+		} else if v.draft.sequence == restoredSequence && v.isAppending() { // Its commit was interrupted.
+			err = preferTimeout(err, c.commitView(v))
 		}
 		c.client.unlockFile(file)
 	}

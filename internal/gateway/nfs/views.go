@@ -17,7 +17,7 @@ import (
 //  1. Each view has its own handle. view.accepts says which opens share one.
 //  2. An OPEN by a handle that does not suit it fails with NFS4ERR_STALE. Linux then forgets that handle for the name,
 //     but not for its descriptors, and sends an OPEN by name, whose reply has the right one.
-//  3. Linux repeats an open only once, so the server must not refuse that attempt too: see redirects.go.
+//  3. Linux makes three attempts, so the server must not refuse the last: see redirects.go.
 
 // openMode is the share access of an open, or of all opens of a view.
 type openMode uint32
@@ -58,7 +58,27 @@ type view struct {
 	hasOnlyLockedEdits bool
 	opens              []*openState
 	draft              draft
+	usage              usage
+	lag                lag
+	sizeGate           sizeGate
 }
+
+// usage is what the requests have shown of the writers of a view. The mutex of the openFile guards it.
+type usage struct {
+	// hasAppended means that an append has been published. hasOverwritten is set by any rewrite or edit in place.
+	hasAppended, hasOverwritten bool
+	// lacksCreate means that the first open is known to have no O_CREAT, as that of cp.
+	lacksCreate bool
+	// hasRefusedTruncation keeps the repetition of an open with O_TRUNC, but without O_CREAT, out of the view.
+	hasRefusedTruncation bool
+	// mayBeRewrite means that the file was empty, so that an O_TRUNC has left no trace. Its first write begins a rewrite.
+	mayBeRewrite bool
+	// isReclaimed means that the host can repeat writes which another gateway has published.
+	isReclaimed bool
+}
+
+// isLog reports whether the writers of v have proven to be appenders.
+func (v *view) isLog() bool { return v.usage.hasAppended && !v.usage.hasOverwritten }
 
 // getContent returns nil unless the host may read and write v.
 func (v *view) getContent() *session.File {
@@ -73,29 +93,37 @@ func (v *view) getMode() openMode { return openMode(v.mode.Load()) }
 func (v *view) updateMode() {
 	var mode openMode
 	for _, open := range v.opens {
-		mode = max(mode, open.mode)
+		mode = max(mode, open.getStrongestMode())
 	}
 	v.mode.Store(uint32(mode))
 }
 
 // accepts reports whether call joins v, when the file has newest. It requires the mutex of the openFile.
 func (v *view) accepts(call *openCall, truncates bool, newest *model.Stat) bool {
-	mode := call.mode
-	if v.getContent() == nil || !v.file.CanJoin(newest) {
+	if v.getContent() == nil || v.lag.isOutdated.Load() || !v.file.CanJoin(newest) {
 		return false
 	}
-	revision, isNeverSaved := v.file.GetStat().Revision, newest.Revision == 0
+	mode, stat, isNeverSaved := call.mode, v.file.GetStat(), newest.Revision == 0
 	switch {
 	case mode == readMode:
 		// A lock advances the whole view, so users share none.
 		hasOtherUser := slices.ContainsFunc(v.opens, func(open *openState) bool { return open.uid != call.user.uid })
 		return isNeverSaved ||
-			!hasOtherUser && !v.getMode().hasWrite() && !v.file.GetStatus().IsDirty && newest.AppendBase <= revision
+			!hasOtherUser && !v.getMode().hasWrite() && !v.file.GetStatus().IsDirty && newest.AppendBase <= stat.Revision
 	case mode == readWriteMode && v.getMode() == readWriteMode:
 		return true // SQLite needs the connections of a process to share their cache and their locks.
+	case !v.getMode().hasWrite(), truncates, stat.Revision < newest.Revision:
+		return false
+	case mode == writeMode && call.lacksCreate() && (stat.Size == 0 || v.usage.hasRefusedTruncation):
+		return false // Only a SETATTR can show its O_TRUNC, and Linux sends none for an empty file.
+	case isNeverSaved:
+		return true
+	case v.isEditing(), v.usage.mayBeRewrite:
+		return false
 	}
-	// The appenders of one host must agree on the size, and no OPEN shows O_APPEND. No other change is joined.
-	return v.getMode().hasWrite() && !truncates && revision >= newest.Revision && (isNeverSaved || !v.isEditing())
+	// No OPEN shows O_APPEND, and only appenders that share a view keep the order of their cached writes.
+	mayBeAppenders := mode == writeMode && v.getMode() == writeMode && !call.lacksCreate() && !v.usage.lacksCreate
+	return v.isLog() || mayBeAppenders
 }
 
 // findJoinedView returns the view that an open joins, or nil. It prefers one with writers.
@@ -184,7 +212,7 @@ func (c *client) refreshView(v *view) {
 // findShownView returns the view that a lookup of the file with newest describes, or nil.
 func (c *client) findShownView(newest *model.Stat) (shown *view) {
 	for _, candidate := range c.listViews(newest.Inode) {
-		isCurrent := candidate.getContent() != nil && candidate.file.CanJoin(newest) &&
+		isCurrent := candidate.getContent() != nil && !candidate.lag.isOutdated.Load() && candidate.file.CanJoin(newest) &&
 			candidate.file.GetStat().Revision >= newest.Revision
 		if isCurrent && (shown == nil || candidate.getMode() >= shown.getMode()) {
 			shown = candidate

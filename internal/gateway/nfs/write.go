@@ -30,6 +30,15 @@ type draft struct {
 	// appended has what was written, unless isEdit says that something else than an append to a saved file happened.
 	appended          model.Ranges[bool]
 	isEdit, isRewrite bool
+	// firstOffset is the least offset of a WRITE, before its unchanged start was removed.
+	firstOffset uint64
+	// hasTruncation means that the draft removes bytes. isCommitted means that a commit has followed its last change.
+	hasTruncation, isCommitted bool
+	// isAwaitingTruncation and hasLostRace describe an append beside the truncation of a sibling: see siblings.go.
+	isAwaitingTruncation, hasLostRace bool
+	// editor, if not nil, has last overwritten or resized. isMixed means that another can have too: see writers.go.
+	editor  *openState
+	isMixed bool
 	// sequence is the client.changeCount of the first change. author has made them all, or is 0.
 	sequence uint64
 	author   model.User
@@ -51,8 +60,9 @@ func (c *client) beginChange(v *view, writer *user) {
 	if !v.file.GetStatus().IsDirty || v.draft.sequence == 0 {
 		stat := v.file.GetStat()
 		v.draft = draft{savedSize: stat.Size, isEdit: stat.Revision == 0, sequence: c.changeCount.Add(1),
-			author: author}
+			author: author, firstOffset: stat.Size}
 	}
+	v.draft.isCommitted = false
 	if v.draft.author != author {
 		v.draft.author = 0
 	}
@@ -66,7 +76,9 @@ func (c *client) beginChange(v *view, writer *user) {
 func (c *client) recordRewrite(v *view, writer *user) {
 	v.draft = draft{}
 	c.beginChange(v, writer)
-	v.draft.isEdit, v.draft.isRewrite = true, true
+	v.draft.isEdit, v.draft.isRewrite, v.draft.hasTruncation = true, true, true
+	// The truncation of an empty file leaves the handle of the core clean.
+	v.usage.hasOverwritten, v.usage.mayBeRewrite = true, !v.file.GetStatus().IsDirty
 }
 
 func (c *client) setCommitted(v *view, isCommitted bool) {
@@ -79,9 +91,12 @@ func (c *client) setCommitted(v *view, isCommitted bool) {
 	}
 }
 
+// contentChange changes v through open, which is nil if the request names none.
+type contentChange func(v *view, open *openState) error
+
 // changeContent runs change on the view of the current file handle for the stateid id. Without an open, the change is
 // durable when it returns.
-func (c *compound) changeContent(id nfsv4.Stateid4, change func(*view) error) error {
+func (c *compound) changeContent(id nfsv4.Stateid4, change contentChange) error {
 	handle := c.current.handle
 	err := checkRegularKind(handle.kind)
 	if err == nil {
@@ -106,27 +121,33 @@ func (c *compound) changeContent(id nfsv4.Stateid4, change func(*view) error) er
 		return errIO
 	}
 	found.open.hasChanged = true
-	return c.changeView(found.open.view, change)
+	return c.changeView(found.open.view, found.open, change)
 }
 
-func (c *compound) changeView(v *view, change func(*view) error) error {
+func (c *compound) changeView(v *view, open *openState, change contentChange) error {
 	v.isChanging.Store(true)
 	defer v.isChanging.Store(false)
 	err := c.checkStoredView()
 	if err != nil {
 		return err
 	}
-	return change(v)
+	return change(v, open)
 }
 
 // changeWithoutOpen serves truncate(2), and clients that write without an open. v may be nil.
-func (c *compound) changeWithoutOpen(v *view, change func(*view) error) error {
+func (c *compound) changeWithoutOpen(v *view, change contentChange) error {
 	err := c.client.checkReservations(c.current.handle.inode, "", writeMode, errLocked)
 	if err != nil {
 		return err
 	}
-	if v != nil && (v.getContent() == nil || !v.getMode().hasWrite()) { // Its readers must keep their snapshot.
-		return c.client.refuseHandle(v.handle, 0)
+	if v == nil || v.getContent() == nil || !v.getMode().hasWrite() || v.lag.isOutdated.Load() {
+		err = c.redirectToWriter()
+		if err == nil && v != nil { // Its users must keep their snapshot.
+			err = c.client.refuseHandle(v.handle, 0)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if v != nil {
 		stat, err := c.client.fetchViewStat(v)
@@ -134,7 +155,7 @@ func (c *compound) changeWithoutOpen(v *view, change func(*view) error) error {
 			err = c.user.checkAccess(stat, model.AccessWrite)
 		}
 		if err == nil {
-			err = c.changeView(v, change)
+			err = c.changeView(v, nil, change)
 		}
 		if err != nil {
 			return err
@@ -146,8 +167,8 @@ func (c *compound) changeWithoutOpen(v *view, change func(*view) error) error {
 		return err
 	}
 	defer opened.Close()
-	v = &view{file: opened}
-	err = change(v)
+	v = &view{handle: fileHandle{inode: c.current.handle.inode}, file: opened}
+	err = change(v, nil)
 	return cmp.Or(err, c.publishView(v))
 }
 
@@ -156,8 +177,8 @@ func (c *compound) writeFile(arguments *nfsv4.Write4args) error {
 		return errBadXDR
 	}
 	verifier, stability := c.client.getWriteVerifier(), nfsv4.UNSTABLE4
-	err := c.changeContent(arguments.Stateid, func(v *view) error {
-		err := c.writeView(v, arguments.Data, arguments.Offset)
+	err := c.changeContent(arguments.Stateid, func(v *view, open *openState) error {
+		err := c.writeView(v, open, arguments.Data, arguments.Offset)
 		if err != nil || arguments.Stable == nfsv4.UNSTABLE4 {
 			return err
 		}
@@ -171,28 +192,56 @@ func (c *compound) writeFile(arguments *nfsv4.Write4args) error {
 	return err
 }
 
-func (c *compound) writeView(v *view, data []byte, offset uint64) error {
+func (c *compound) writeView(v *view, open *openState, data []byte, offset uint64) error {
+	firstOffset := offset
+	data, offset = v.trimSavedBytes(data, offset)
 	if len(data) == 0 {
 		return nil
 	}
+	err := c.clearPrivileges(v)
+	mayBeRewrite := v.usage.mayBeRewrite && !v.file.GetStatus().IsDirty
+	if err == nil && mayBeRewrite {
+		err = c.beginRewrite(v)
+	}
+	if err != nil {
+		return err
+	}
 	c.client.beginChange(v, &c.user)
 	d, end := &v.draft, offset+uint64(len(data))
-	if !d.isEdit && offset < d.savedSize && d.savedSize < end && d.savedSize-offset < maxPageBytes {
-		saved := make([]byte, d.savedSize-offset)
-		_, err := v.file.PeekAt(saved, offset)
-		if err == nil && bytes.HasPrefix(data, saved) {
-			data, offset = data[len(saved):], d.savedSize
-		}
+	if mayBeRewrite {
+		d.isEdit, d.isRewrite, v.usage.mayBeRewrite = true, true, false
 	}
-	err := c.clearPrivileges(v)
-	if err == nil {
-		err = v.file.WriteAt(c.user.getCaller(), data, offset)
+	err = v.file.WriteAt(c.user.getCaller(), data, offset)
+	if offset < d.savedSize {
+		c.recordOverwrite(v, open)
 	}
+	d.firstOffset, v.usage.isReclaimed = min(d.firstOffset, firstOffset), v.usage.isReclaimed && !d.isEdit
 	d.isEdit = d.isEdit || err != nil || offset < d.savedSize || len(d.appended) == maxAppendedRangeCount
 	if !d.isEdit {
 		d.appended.SetRange(model.Range[bool]{Start: offset, End: end, Value: true}, nil)
 	}
 	return err
+}
+
+// trimSavedBytes removes the start of a write that equals the saved end of v. A client sends the start of the last page
+// with an append, and repeats whole appends whose commit it has missed.
+func (v *view) trimSavedBytes(data []byte, offset uint64) ([]byte, uint64) {
+	savedSize, end := v.draft.savedSize, offset+uint64(len(data))
+	if !v.file.GetStatus().IsDirty || v.draft.sequence == 0 {
+		savedSize = v.file.GetStat().Size
+	} else if v.draft.isEdit {
+		return data, offset
+	}
+	mayBeRepeated := v.usage.isReclaimed || v.isLog() || v.lag.mergesAppends.Load()
+	if offset >= savedSize || !mayBeRepeated && (end <= savedSize || savedSize-offset >= maxPageBytes) {
+		return data, offset
+	}
+	saved := make([]byte, min(end, savedSize)-offset)
+	_, err := v.file.PeekAt(saved, offset)
+	if err != nil || !bytes.HasPrefix(data, saved) {
+		return data, offset
+	}
+	return data[len(saved):], offset + uint64(len(saved))
 }
 
 // clearPrivileges precedes a change of the content of v, which ends setuid and setgid unless root makes it.
@@ -207,29 +256,79 @@ func (c *compound) clearPrivileges(v *view) error {
 	return err
 }
 
-// resizeView makes the new size durable, since a client neither commits nor repeats it.
-func (c *compound) resizeView(v *view, size uint64) error {
+// beginRewrite truncates v, which is clean, as O_TRUNC does. The host drops all its pages, so v can advance.
+func (c *compound) beginRewrite(v *view) error {
 	caller := c.user.getCaller()
+	c.publishEarlierAppends(v)
+	if v.lag.isOutdated.Load() && v.file.GetStat().Size > 0 {
+		err := v.file.AdvanceForLock(caller, &session.DeferredAdvance{}, true)
+		if err != nil {
+			return err
+		}
+		v.endLag()
+	}
+	truncator, err := v.file.Reopen(caller, session.OpenOptions{Write: true, Truncate: true})
+	if err != nil {
+		return err
+	}
+	truncator.Close()
+	c.client.recordRewrite(v, &c.user)
+	return nil
+}
+
+// resizeView makes the new size durable, since a client neither commits nor repeats it. isOpening means that it is the
+// O_TRUNC of an open, which arrives in this form unless that has O_CREAT and a name.
+func (c *compound) resizeView(v *view, open *openState, size uint64, isOpening bool) error {
+	if isOpening && open != nil {
+		err := c.client.checkSharedTruncation(open)
+		if err != nil {
+			return err
+		}
+	}
 	err := c.clearPrivileges(v)
 	if err != nil {
 		return err
 	}
-	if size == 0 && !v.file.GetStatus().IsDirty { // O_TRUNC arrives in this form after an open by handle.
-		truncator, err := v.file.Reopen(caller, session.OpenOptions{Write: true, Truncate: true})
-		if err != nil {
-			return err
-		}
-		truncator.Close()
-		c.client.recordRewrite(v, &c.user)
-		return v.file.StageDraft(caller)
+	// Linux reports no close of truncate(1) while the same user has a logger.
+	isBesideLogger := open != nil && open.writers.isCloseHidden && !v.isEditing() && !v.hasLock() &&
+		v.file.GetStat().Revision > 0 && (v.isLog() || v.getMode() == writeMode)
+	if open == nil || isBesideLogger {
+		return c.resizeLog(v, size, open == nil || v.isLog())
 	}
-	c.client.beginChange(v, &c.user)
-	v.draft.isEdit = true
-	err = v.file.SetSize(caller, size)
+	hadOverwritten := v.usage.hasOverwritten
+	if size == 0 && !v.file.GetStatus().IsDirty {
+		err = c.beginRewrite(v)
+	} else {
+		err = c.setSize(v, size)
+	}
 	if err != nil {
 		return err
 	}
-	return v.file.StageDraft(caller)
+	c.recordOverwrite(v, open)
+	v.usage.hasOverwritten = hadOverwritten || !v.usage.hasAppended // A log outlasts its rotation.
+	return c.commitView(v)
+}
+
+func (c *compound) setSize(v *view, size uint64) error {
+	c.client.beginChange(v, &c.user)
+	v.draft.isEdit, v.draft.hasTruncation = true, v.draft.hasTruncation || size < v.draft.savedSize
+	return v.file.SetSize(c.user.getCaller(), size)
+}
+
+// resizeLog changes the size of v for a caller whose close the server will not see. Unless isFinal, the writers of v
+// can be rewriting it, so the size is published only with the first append.
+func (c *compound) resizeLog(v *view, size uint64, isFinal bool) error {
+	wasEditing, isRepeated := v.isEditing() || v.file.GetStat().Revision == 0, v.isTruncating()
+	err := c.setSize(v, size)
+	if err != nil || wasEditing {
+		return err
+	}
+	if isFinal {
+		return c.publishOpenView(v)
+	}
+	d := &v.draft
+	d.isEdit, d.isMixed, d.savedSize, d.appended = false, isRepeated, size, nil
+	return c.commitView(v)
 }
 
 func (c *compound) commitFile() error {
@@ -248,39 +347,61 @@ func (c *compound) commitFile() error {
 }
 
 func (c *compound) commitView(v *view) error {
-	switch {
-	case v.getContent() == nil:
+	if v.getContent() == nil {
 		return errIO
-	case v.draft.isPureAppend():
+	}
+	d := &v.draft
+	d.isCommitted = true
+	switch {
+	case v.isAppending() && c.client.mustAwaitTruncation(v):
+		d.isAwaitingTruncation = true
+	case d.isMixed && v.file.GetStatus().HasWrites, d.isPureAppend():
+		if d.hasTruncation {
+			return c.publishOpenView(v)
+		}
 		return c.publishView(v)
 	}
 	err := v.file.StageDraft(c.user.getCaller())
-	c.client.setCommitted(v, err == nil && !v.draft.isRewrite && v.file.GetStatus().HasWrites)
+	state := v.file.GetStatus()
+	isResize := state.IsDirty && !d.isRewrite && v.file.GetStat().Revision > 0
+	c.client.setCommitted(v, err == nil && !d.isAwaitingTruncation && (state.HasWrites || isResize))
 	return err
 }
 
 func (c *compound) publishView(v *view) error {
 	c.client.setCommitted(v, false)
-	err := v.file.PublishDraft(c.user.getCaller())
+	wasDirty, isAppend := v.file.GetStatus().IsDirty, v.isAppending()
+	err := c.saveView(v)
+	if wasDirty {
+		c.client.getPublicationSequence(v.handle.inode).Store(c.client.changeCount.Add(1))
+		defer c.resumeAppends(v)
+	}
 	if err != nil {
 		c.client.failureCount.Add(1)
+		return err
 	}
-	return err
+	if wasDirty {
+		v.usage.hasAppended, v.usage.mayBeRewrite = v.usage.hasAppended || isAppend, false
+		for _, open := range v.opens {
+			open.writers.unprovenCount = 0
+		}
+	}
+	return nil
 }
 
 // getWriteVerifier changes when uncommitted writes can have been lost, which makes the client send them again.
 func (c *client) getWriteVerifier() uint64 { return c.instanceID + c.failureCount.Load() }
 
-// publishGuardedViews precedes the unlock of a lock that was granted when client.changeCount was grantSequence. A lock
-// often guards other files, so it publishes those that the caller alone has changed and committed since. A file
+// publishGuardedViews precedes the end of a lock on locked, granted when client.changeCount was grantSequence.
+// A lock often guards other files, so it publishes those that the caller alone has changed and committed since. A file
 // with an exclusive lock of its own waits for that unlock, since its writer can be another process of the same user.
-func (c *compound) publishGuardedViews(grantSequence uint64) (err error) {
+func (c *compound) publishGuardedViews(locked *view, grantSequence uint64) (err error) {
 	owner := c.client
 	owner.mutex.Lock()
 	candidates := slices.Collect(maps.Keys(owner.committedViews))
 	owner.mutex.Unlock()
 	for _, v := range candidates {
-		if v.handle.inode == c.current.handle.inode {
+		if v == locked {
 			continue
 		}
 		file := owner.lockFile(v.handle.inode)

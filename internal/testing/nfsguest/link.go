@@ -17,9 +17,10 @@ type Link struct {
 	// resumed is closed unless the link is paused.
 	resumed chan struct{}
 	// onMarker runs under mutex before the next request that has marker, unless that is nil.
-	marker       []byte
-	onMarker     func()
-	dropsReplies bool
+	marker   []byte
+	onMarker func()
+	// onDroppedReply runs under mutex instead of the delivery of a reply, unless it is nil.
+	onDroppedReply func()
 }
 
 func newLink(target string) (*Link, error) {
@@ -60,11 +61,13 @@ func (l *Link) Resume() {
 }
 
 // DropRepliesAfter discards the bytes from the server, from the next request that has marker until the next SetTarget.
-// To the host, the server has then crashed before its reply.
-func (l *Link) DropRepliesAfter(marker []byte) {
+// To the host, the server has then crashed before its reply. isDropped is closed at the first such reply.
+func (l *Link) DropRepliesAfter(marker []byte) (isDropped <-chan struct{}) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.marker, l.onMarker = marker, func() { l.dropsReplies = true }
+	dropped := make(chan struct{})
+	l.marker, l.onMarker = marker, func() { l.onDroppedReply = sync.OnceFunc(func() { close(dropped) }) }
+	return dropped
 }
 
 // PauseAt calls Pause before the next request that has marker, and then closes isPaused.
@@ -83,7 +86,7 @@ func (l *Link) PauseAt(marker []byte) (isPaused <-chan struct{}) {
 func (l *Link) SetTarget(target string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.target, l.marker, l.dropsReplies = target, nil, false
+	l.target, l.marker, l.onDroppedReply = target, nil, nil
 	for socket := range l.sockets {
 		socket.Close()
 	}
@@ -130,7 +133,10 @@ func (w pausedWriter) Write(data []byte) (int, error) {
 		w.link.marker = nil
 		w.link.onMarker()
 	}
-	resumed, isDropped := w.link.resumed, w.isReply && w.link.dropsReplies
+	resumed, isDropped := w.link.resumed, w.isReply && w.link.onDroppedReply != nil
+	if isDropped {
+		w.link.onDroppedReply()
+	}
 	w.link.mutex.Unlock()
 	if isDropped {
 		return len(data), nil

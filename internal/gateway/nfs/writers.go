@@ -1,0 +1,84 @@
+package nfs
+
+// Write-only opens share a view because they can be appenders. If they overwrite instead, their host mixes their bytes
+// in its cache, and no request says which of one user's descriptors has written or closed. These rules keep such a mix,
+// and half of another user's edit, from being published.
+
+// writers describes the OPENs for writing of one openState. The mutex of the openFile guards it.
+type writers struct {
+	// count includes closed descriptors, which Linux does not report while the user has another. unprovenCount has the
+	// write-only ones since the last publication or lock.
+	count, unprovenCount int
+	// isCloseHidden and mayTruncate describe the last: no request will show its close, and it may share its O_TRUNC.
+	isCloseHidden, mayTruncate bool
+	// isOvertaken means that another user has overwritten bytes since the write-only open.
+	isOvertaken bool
+}
+
+// recordWriter precedes the addition of the mode of call to o.
+func (o *openState) recordWriter(call *openCall) {
+	if !call.mode.hasWrite() {
+		return
+	}
+	w := &o.writers
+	w.count++
+	w.isCloseHidden, w.mayTruncate = o.getStrongestMode() >= call.mode, call.mode == readWriteMode || call.isReopen
+	if call.mode == writeMode && !call.isReopen {
+		w.unprovenCount++
+	}
+}
+
+// resetWriters follows the grant of a lock, which orders the changes of v and makes the host drop its pages.
+func (v *view) resetWriters() {
+	for _, open := range v.opens {
+		open.writers.unprovenCount, open.writers.isOvertaken = 0, false
+	}
+	v.usage.mayBeRewrite = false
+}
+
+// checkSharedTruncation refuses the O_TRUNC of a write-only open that shares its view. Linux closes that open and
+// repeats it, and the repetition gets its own view.
+func (c *client) checkSharedTruncation(open *openState) error {
+	v, w := open.view, &open.writers
+	isShared := w.count > 1 || open.mode.hasRead() || len(v.opens) > 1
+	if !isShared || w.mayTruncate {
+		return nil
+	}
+	w.count, w.unprovenCount = max(w.count-1, 1), max(w.unprovenCount-1, 0)
+	v.usage.hasRefusedTruncation = true
+	return c.refuseHandle(v.handle, 1)
+}
+
+// recordOverwrite follows a change by editor, which is nil without an open, of bytes that v had before its draft.
+func (c *compound) recordOverwrite(v *view, editor *openState) {
+	v.usage.hasOverwritten = true
+	if editor == nil {
+		return
+	}
+	mayHaveOtherAuthor := editor.writers.unprovenCount > 1 || editor.writers.isOvertaken
+	if mayHaveOtherAuthor && !editor.hasReadWriteOpen && !c.client.hasLockOf(editor.uid) {
+		v.draft.isMixed = true
+	}
+	for _, other := range v.opens {
+		other.writers.isOvertaken = other.writers.isOvertaken || other != editor && other.mode == writeMode
+	}
+	v.draft.editor = editor
+}
+
+// hasLockOf reports whether uid holds a lock on any file, which can order its writers.
+func (c *client) hasLockOf(uid uint32) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, candidate := range c.states {
+		if candidate.lockLease != nil && candidate.open.uid == uid {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitsEditor reports whether the draft of v has the unfinished edit of another user than that of closed.
+func (v *view) awaitsEditor(closed *openState) bool {
+	editor := v.draft.editor
+	return editor != nil && editor != closed && editor.mode.hasWrite() && v.isEditing() && !v.draft.isMixed
+}
