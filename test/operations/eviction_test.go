@@ -217,6 +217,37 @@ func TestLostPageIsAnErrorUntilItIsPutBack(t *testing.T) {
 	f.RunTool("fsck")
 }
 
+func TestDeletedAndOverwrittenPagesBecomeCurrentAgain(t *testing.T) {
+	f := startEvictingCluster(t, 1)
+	createClaims(f)
+	evictState(f)
+	f.Cluster.Gateways[0].Kill()
+	client, versions := listPages(f)
+	for name := range versions {
+		_, err := client.PutObject(t.Context(), name, []byte("from a backup"))
+		require.NoError(t, err)
+		_, err = client.DeleteObject(t.Context(), name)
+		require.NoError(t, err)
+	}
+	require.NoError(t, f.Cluster.Gateways[0].Restart(t.Context()))
+	f.WaitUntil(func() error {
+		_, versions := listPages(f)
+		intactCount := 0
+		for _, history := range versions {
+			if len(history) == 1 {
+				intactCount++
+			}
+		}
+		report := f.RunTool("status")
+		pageCount := gjson.Get(report, "state.evicted_pages").Int()
+		if int64(intactCount) < pageCount || !strings.Contains(report, "has been restored") {
+			return fmt.Errorf("%d of %d pages are current: %s", intactCount, pageCount, report)
+		}
+		return nil
+	})
+	f.RunTool("fsck")
+}
+
 func TestRecoveryRebuildsTheStateWithoutItsPages(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{
 		Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: []string{"--state-limit=1KiB", "--shards=3", "--lease=3s"},

@@ -22,13 +22,19 @@ const (
 	pageRepairInterval     = time.Minute
 	// pageRepairPeriod is the longest time in which a leader checks each page. It is below the least expiry of a version.
 	pageRepairPeriod = 12 * time.Hour
+	// pageChangeReportDuration is how long the status names a change after its repair.
+	pageChangeReportDuration = time.Hour
 )
 
 // repairPagesInTurn returns when ctx ends.
 func (l *Leader) repairPagesInTurn(ctx context.Context) {
 	var cursor []byte
 	var needsFullPass bool
+	var reportDeadline time.Duration
 	for delay := firstPageRepairDelay; clock.Sleep(ctx, delay) == nil; delay = pageRepairInterval {
+		if !needsFullPass && clock.Now() > reportDeadline {
+			l.eviction.recordPageChange("")
+		}
 		pageCount := l.GetStateStatus().Evicted.PageCount
 		if pageCount == 0 || l.node.pages == nil {
 			continue
@@ -42,6 +48,7 @@ func (l *Leader) repairPagesInTurn(ctx context.Context) {
 			cursor, needsFullPass, err = l.repairPages(ctx, cursor, limit)
 		}
 		if needsFullPass {
+			reportDeadline = clock.Now() + pageChangeReportDuration
 			needsFullPass, err = l.repairAllPages(ctx)
 			needsFullPass = needsFullPass || err != nil
 		}
@@ -56,9 +63,6 @@ func (l *Leader) repairAllPages(ctx context.Context) (hasChangedPage bool, err e
 		var isChanged bool
 		cursor, isChanged, err = l.repairPages(ctx, cursor, checkedPageCount)
 		hasChangedPage = hasChangedPage || isChanged
-	}
-	if !hasChangedPage && err == nil {
-		l.eviction.recordPageChange("")
 	}
 	return hasChangedPage, err
 }

@@ -91,6 +91,8 @@ func (s *Status) assessSynchronization(replies []membership.Reply[nodeStatus]) A
 	switch {
 	case s.StuckCount > 0:
 		return Answer{"no", fmt.Sprintf("Keys that cannot be imported or exported: %d.", s.StuckCount)}
+	case s.refusedKey.Key != "":
+		return Answer{"no", fmt.Sprintf("The store refuses requests for %q.", s.refusedKey.Key)}
 	case s.exportOverdue > maxHealthyLag:
 		return Answer{"no", fmt.Sprintf("The bucket is %.0f s behind the mounts.", s.ExportLagSeconds)}
 	case bucketFault != "" && s.ExportBacklog+s.ImportBacklog > 0:
@@ -107,6 +109,8 @@ func (s *Status) assessSynchronization(replies []membership.Reply[nodeStatus]) A
 		return Answer{"unknown", "The lag of the change feed cannot be measured."}
 	case s.hasUnmeasuredFeed:
 		return Answer{"unknown", "The lag of the change feed has not been measured yet."}
+	case s.failingKey.Key != "":
+		return Answer{"unknown", fmt.Sprintf("The synchronization of %q has failed, and is retried.", s.failingKey.Key)}
 	case s.State.LostPage != "":
 		return Answer{"unknown", "Part of the evicted state is lost."}
 	case s.hasSkippedMessages:
@@ -197,6 +201,7 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 	s.addTransferProblems(replies)
 	isOverloaded := s.addOverloadProblems(replies)
 	s.AddProblem(s.hasSkippedMessages, "a message between shards has failed, and is stored until its bug is fixed")
+	s.AddProblem(s.refusedKey.Key != "", "the store refuses a request: %s", QuoteText(s.refusedKey.Cause))
 	lacksTolerance := isToleranceDrained(topology)
 	s.AddProblem(lacksTolerance, "a gateway is drained, so no other may fail")
 	isExplained := !s.IsHealthy
@@ -266,9 +271,11 @@ func (s *Status) assessCluster(topology *membership.Topology, replies []membersh
 			"Check the network and the bucket credentials of gateway %d, and that versioning is enabled.", reply.Node)
 	}
 	s.addAction(s.StuckCount > 0, "Remove the cause that is listed for each stuck key. The keys are then retried.")
-	s.addAction(s.exportOverdue > maxHealthyLag,
+	isRefused := s.refusedKey.Key != ""
+	s.addAction(isRefused, "Check the bucket policy and the encryption key for %q.", s.refusedKey.Key)
+	s.addAction(s.exportOverdue > maxHealthyLag && !isRefused,
 		"Check whether the bucket is slow or throttles writes. Saves are slowed until exports catch up.")
-	s.addAction(s.importOverdue > maxHealthyLag, "Check whether the bucket is slow or throttles reads.")
+	s.addAction(s.importOverdue > maxHealthyLag && !isRefused, "Check whether the bucket is slow or throttles reads.")
 	s.addAction(s.isFeedLate() &&
 		unavailableCount == 0, "Check the event notifications of the bucket, and the queue or the webhook.")
 	s.addAction(len(s.Actions) == 0,

@@ -42,6 +42,10 @@ func (c *Client) Drain(ctx context.Context, reportRemaining func(keyCount uint64
 		return nil, fmt.Errorf("store the permissions that objects lack: %w", err)
 	}
 	final, err := c.awaitExports(ctx, reportRemaining)
+	// A young draft is that of a host that keeps writing.
+	for err == nil && len(final.drafts) > 0 && final.drafts[0].Seconds < publicationTimeout.Seconds() {
+		final, err = c.awaitExports(ctx, reportRemaining)
+	}
 	switch {
 	case err != nil:
 		return nil, err

@@ -35,6 +35,8 @@ type nodeStatus struct {
 	MovingDirectories []string
 	// Drafts has the oldest ones of the led shards.
 	Drafts []UnpublishedFile
+	// RefusedKey and FailingKey are the results of reconcile.Service.FindFailingKeys.
+	RefusedKey, FailingKey reconcile.StuckKey
 }
 
 // UnpublishedFile has writes of a host, which has neither closed nor unlocked it since.

@@ -599,8 +599,8 @@ func (z inspectRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Sync.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sync")
@@ -647,6 +647,16 @@ func (z *nodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Drafts[za0003].Path)
 		o = msgp.AppendString(o, z.Drafts[za0003].Host)
 		o = msgp.AppendFloat64(o, z.Drafts[za0003].Seconds)
+	}
+	o, err = z.RefusedKey.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RefusedKey")
+		return
+	}
+	o, err = z.FailingKey.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FailingKey")
+		return
 	}
 	return
 }
@@ -879,6 +889,22 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.RefusedKey.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefusedKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.FailingKey.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FailingKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -893,7 +919,7 @@ func (z *nodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *nodeStatus) Msgsize() (s int) {
-	s = 1 + z.Sync.Msgsize() + z.Chunks.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + z.RetainedCopies.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + z.Sync.Msgsize() + z.Chunks.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + z.RetainedCopies.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.UnpublishedFiles {
 		s += 1 + msgp.StringPrefixSize + len(z.UnpublishedFiles[za0001].Path) + msgp.StringPrefixSize + len(z.UnpublishedFiles[za0001].Host) + msgp.Float64Size
 	}
@@ -905,6 +931,7 @@ func (z *nodeStatus) Msgsize() (s int) {
 	for za0003 := range z.Drafts {
 		s += 1 + msgp.StringPrefixSize + len(z.Drafts[za0003].Path) + msgp.StringPrefixSize + len(z.Drafts[za0003].Host) + msgp.Float64Size
 	}
+	s += z.RefusedKey.Msgsize() + z.FailingKey.Msgsize()
 	return
 }
 

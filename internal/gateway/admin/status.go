@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/state"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -57,6 +58,8 @@ type Status struct {
 	RetainedCopies namespace.RetentionTotals `json:"retained_copies"`
 	State          StateStatus               `json:"state"`
 
+	// refusedKey and failingKey are those of any nodeStatus.
+	refusedKey, failingKey reconcile.StuckKey
 	// drafts has the oldest ones. Unlike the other UnpublishedFiles, they are durable.
 	drafts                             []UnpublishedFile
 	hasTransitions, hasSkippedMessages bool
@@ -139,6 +142,7 @@ func (s *Server) serveNodeStatus(ctx context.Context, _ *rpc.Conn, _ *wire.Empty
 	}
 	report.UnpublishedFiles, report.Drafts = s.listUnpublishedFiles(ctx), s.describeOldestDrafts(ctx, drafts)
 	report.Sync = *s.Syncer.GetStatus(ctx)
+	report.RefusedKey, report.FailingKey = s.Syncer.FindFailingKeys()
 	report.MovingDirectories = s.listMovingDirectories(ctx)
 	return report, nil
 }
@@ -211,6 +215,7 @@ func (s *Status) addReport(report *nodeStatus) {
 	s.MoveBacklog += total.MoveBacklog
 	s.StuckCount += total.StuckCount
 	s.UnpublishedFiles = selectOldestFiles(s.UnpublishedFiles, report.UnpublishedFiles, report.Drafts)
+	s.refusedKey, s.failingKey = cmp.Or(s.refusedKey, report.RefusedKey), cmp.Or(s.failingKey, report.FailingKey)
 	s.drafts = selectOldestFiles(s.drafts, report.Drafts)
 	s.hasSkippedMessages = s.hasSkippedMessages || report.HasSkippedMessages
 	s.ChunkBytes += report.Chunks.ByteCount

@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,6 +96,43 @@ func TestDeniedCanariesMakeTheLagUnknown(t *testing.T) {
 		require.NotContains(t, report, "stalled")
 		require.Regexp(t, `(?s)In sync: +unknown.*Import: +lag unknown`, report)
 	}
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForStatusText(`In sync: +yes`)
+}
+
+// waitForRefusal returns once the status names key, which is before the key is stuck.
+func waitForRefusal(f *admintest.Fixture, key string) {
+	f.T.Helper()
+	report := admintest.WaitForReport(f, func(report admin.Status) bool {
+		return strings.Contains(report.InSync.Reason, key)
+	}, "status")
+	require.NotEqual(f.T, "yes", report.InSync.Value)
+}
+
+func TestRefusedKeyIsReportedBeforeItIsStuck(t *testing.T) {
+	f := startFixtureWithDocuments(t)
+	f.DenyExports("denied")
+	f.RunScript(0, "echo saved >denied-first")
+	waitForRefusal(f, "denied-first")
+	f.RunScript(0, "mv denied-first denied-second")
+	waitForRefusal(f, "denied-second")
+	f.RunScript(0, "rm denied-second; mv claims denied")
+	waitForRefusal(f, "denied/")
+	report := admintest.GetReport[admin.Status](f, "status")
+	require.Equal(t, "degraded", report.Condition)
+	require.NotContains(t, fmt.Sprint(report.Actions), "throttles")
+}
+
+func TestFailingImportOutlivesItsLeader(t *testing.T) {
+	f := startFixtureWithDocuments(t)
+	applyToGateway(f, control.Rule{Action: control.Deny, KeyPrefix: "claims/0"})
+	f.PutObject("claims/0", "replaced")
+	admintest.WaitForReport(f, func(report admin.Status) bool { return report.StuckCount > 0 }, "status")
+	f.Gateways[0].Kill()
+	require.NoError(t, f.Gateways[0].Restart(t.Context()))
+	isKnown := func(report admin.Status) bool { return report.InSync.Value != "unknown" }
+	report := admintest.WaitForReport(f, isKnown, "status")
+	require.Equal(t, "no", report.InSync.Value, report.InSync.Reason)
 	f.SetStoreFaults(control.Faults{})
 	f.WaitForStatusText(`In sync: +yes`)
 }

@@ -75,6 +75,8 @@ type term struct {
 	deferredEvents *deferredEvents
 	// hasLoadedMarks is set once the scheduler has every mark of ClassOrdinary from earlier terms.
 	hasLoadedMarks atomic.Bool
+	// inheritedFailures has the keys that failed in the previous term, until they have been retried.
+	inheritedFailures atomic.Pointer[[]keytable.FailingKey]
 
 	marksPending        [keytable.ClassCount]trigger
 	walksPending        trigger
@@ -132,6 +134,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	})
 	t.engine.AdmitWrite, t.engine.Store = t.scheduler.admitWrite, s.store.withPeerCopies(s.peerCopies,
 		t.scheduler.isInLargeMove)
+	t.loadFailingKeys()
 	leader.Subscribe(t.receiveEvent)
 	defer s.terms.AddTerm(leader, t)()
 
@@ -155,6 +158,7 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	if leader.Shard == model.RootDirectory.Home() {
 		group.Go(func() { t.repeatOnTrigger(scanContext, newTrigger(), t.checkAllPermissions) })
 	}
+	group.Go(func() { t.trackFailingKeys(ctx) })
 	group.Go(t.scheduler.startDelayedExports)
 	group.Wait()
 	t.imports.waitForJobs()

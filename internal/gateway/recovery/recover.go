@@ -110,7 +110,8 @@ func Run(ctx context.Context, c *admin.Client, options Options) error {
 	}
 	if len(plan.Survivors) == 0 && !c.GetStatus(ctx).NeedsRecovery() {
 		return errors.New(
-			"no shard has lost its majority: see duplexfs status, and duplexfs node remove for a gateway that is gone")
+			"no shard has lost its majority: see duplexfs status, and duplexfs node remove for a gateway that is gone; " +
+				"a disk that was restored from a backup counts until you empty its data directory")
 	}
 	run := &recovery{Client: c, skippedKeys: options.SkippedKeys, completeUntil: map[statemachine.ShardID]int64{}}
 	if options.IsDryRun {

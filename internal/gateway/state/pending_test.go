@@ -30,7 +30,7 @@ var tablesWithoutPendingData = map[string]string{
 	"it is the progress of an import or a check": `tableCheckpoint tableScanPosition tableUsedNames tableRenameCheck
 		tableLateName tableVacatedName tableDeleteBound tablePendingCorrection`,
 	"it is evidence for later races": `tableVacantWrite tableForward tableRetiredObject tableTombstone tableLastImport`,
-	"it controls the shard":          `tableTermSettings tableWriteBarrier tableSuspension`,
+	"it controls the shard":          `tableTermSettings tableWriteBarrier tableSuspension tableFailingKeys`,
 	"it is obsolete":                 `tableLastImportExpiry tableUnconfirmed tableUnconfirmedCount`,
 }
 

@@ -84,6 +84,7 @@ func Register(registry *statemachine.Registry, namespace Namespace) {
 	Tick.Handle(registry, countTick)
 	ListTombstonePrefixes.Handle(registry, listTombstonePrefixes)
 	GetStatistics.Handle(registry, getStatistics)
+	StoreFailingKeys.Handle(registry, storeFailingKeys)
 	savesConfirmed.Handle(registry, replayConfirmations)
 	noticesSent.Handle(registry, applyNotices)
 	importsSent.Handle(registry, t.applyImports)
