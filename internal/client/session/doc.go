@@ -68,8 +68,8 @@
 //
 // A never-saved file that was created with O_EXCL counts as a lock: it loses its name when the lease expires, and its
 // process is fenced. On a fenced handle only an unlock succeeds, in the thread that last got the error, so that Java
-// can close the file. Fencing covers all mounts that one user runs under the host's name, and outlasts a restart of the
-// mount.
+// can close the file. Fencing covers all mounts that one user or root runs under the host's name, and outlasts a
+// restart of the mount.
 //
 // # Shared opens
 //

@@ -30,6 +30,8 @@ type LockRegistry struct {
 	freeIndexes []int
 	addedCount  int
 	peers       map[string]*peerRegistry
+	// foreignPeers has the registries of other users by path, or nil for one of another cluster.
+	foreignPeers map[string]*peerRegistry
 	// peerChangeCount is that of own's header when peers was listed.
 	peerChangeCount uint64
 }
@@ -42,11 +44,33 @@ type Host struct {
 	GetAuthorityPEM func() []byte
 }
 
-// Open joins this user's other mounts of host. device is the st_dev of the new mount, which must not serve yet.
+// Open joins the other mounts of host. device is the st_dev of the new mount, which must not serve yet.
 func (r *LockRegistry) Open(host Host, device uint64) error {
+	isOpen, err := r.joinOwnPeers(host, device)
+	if !isOpen {
+		return err
+	}
+	r.listForeignPeers()
+	ctx, cancel := context.WithCancel(context.Background())
+	r.cancel = cancel
+	r.collector.Go(func() {
+		for {
+			r.own.header.setAuthorities(host.GetAuthorityPEM())
+			r.collectPeers()
+			if clock.Sleep(ctx, collectionInterval) != nil {
+				return
+			}
+			r.listForeignPeers()
+		}
+	})
+	return errors.Join(err, r.own.publishToUsers())
+}
+
+// joinOwnPeers creates the registry, and lists those of this user. isOpen means that the former has succeeded.
+func (r *LockRegistry) joinOwnPeers(host Host, device uint64) (isOpen bool, _ error) {
 	directory, err := createRegistryDirectory()
 	if err != nil {
-		return err
+		return false, err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -55,7 +79,7 @@ func (r *LockRegistry) Open(host Host, device uint64) error {
 		r.own, err = createRegistryFile(r.pathPrefix+rand.Text(), device, host.GetAuthorityPEM())
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
 	r.peers = map[string]*peerRegistry{}
 	err = r.listPeers()
@@ -67,15 +91,7 @@ func (r *LockRegistry) Open(host Host, device uint64) error {
 	for _, peer := range r.peers {
 		peer.header.peerChangeCount.Add(1)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	r.cancel = cancel
-	r.collector.Go(func() {
-		for err := error(nil); err == nil; err = clock.Sleep(ctx, collectionInterval) {
-			r.own.header.setAuthorities(host.GetAuthorityPEM())
-			r.collectPeers()
-		}
-	})
-	return err
+	return true, err
 }
 
 // createRegistryDirectory returns a directory that only this user can change.
@@ -84,7 +100,7 @@ func createRegistryDirectory() (string, error) {
 	if user != 0 {
 		runtimeDirectory = os.Getenv("XDG_RUNTIME_DIR")
 	}
-	directory := filepath.Join(runtimeDirectory, "duplexfs-locks")
+	directory := filepath.Join(runtimeDirectory, registryDirectoryName)
 	if runtimeDirectory != "" && os.MkdirAll(directory, 0o700) == nil {
 		return directory, nil
 	}

@@ -72,8 +72,9 @@ type registrySlot struct {
 
 // registryFile is a mapping of the registry of one mount, which holds an exclusive flock on it while it runs.
 type registryFile struct {
-	path   string
-	file   *os.File
+	path string
+	file *os.File
+	// memory is nil for the registry of another user, which could truncate it. header is then a copy, and slots is nil.
 	memory []byte
 	header *registryHeader
 	// Only the first header.slotCount slots may be accessed.
@@ -116,7 +117,25 @@ func mapRegistryFile(file *os.File, path string) (*registryFile, error) {
 }
 
 func (f *registryFile) unmapFile() {
-	_, _ = unix.Munmap(f.memory), f.file.Close() // Neither fails for a valid mapping.
+	_, _ = unix.Munmap(f.memory), f.file.Close() // Only the first fails, and only without a mapping.
+}
+
+// refreshHeader reads the header of another user's registry again. After an error it stays, and so its deadline passes.
+func (f *registryFile) refreshHeader() {
+	if f.memory == nil {
+		_, _ = f.file.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(f.header)), headerBytes), 0)
+	}
+}
+
+// readSlots returns the first count slots, or as many as another user's registry has.
+func (f *registryFile) readSlots(count int64) []registrySlot {
+	if f.memory != nil || count <= 0 {
+		return f.slots[:max(count, 0)]
+	}
+	slots := make([]registrySlot, min(count, maxUserSlotCount))
+	content := unsafe.Slice((*byte)(unsafe.Pointer(&slots[0])), len(slots)*slotBytes)
+	byteCount, _ := f.file.ReadAt(content, int64(headerBytes))
+	return slots[:byteCount/slotBytes]
 }
 
 // addSlots writes the new slots first, because a store to a mapping raises SIGBUS if its file system is full.
@@ -143,8 +162,9 @@ func (f *registryFile) listHolders(isOnlyLost bool) map[Family]struct{} {
 	if info, err := f.file.Stat(); err == nil { // A power loss can have truncated a file outside /run.
 		count = min(count, (info.Size()-int64(headerBytes))/int64(slotBytes))
 	}
-	for index := range count {
-		slot := &f.slots[index]
+	slots := f.readSlots(count)
+	for index := range slots {
+		slot := &slots[index]
 		if inode := atomic.LoadUint64(&slot.inode); inode != 0 && (slot.isLost || !isOnlyLost) {
 			holders[Family{slot.opener, slot.locker, inode, slot.openTime, f.header.device}] = struct{}{}
 		}

@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -23,6 +24,8 @@ const (
 // peerRegistry is the registry of another mount of the host. It is guarded by LockRegistry.mutex.
 type peerRegistry struct {
 	*registryFile
+	// owner is set only for the registry of another user.
+	owner    uint32
 	hasEnded bool
 	// remaining lists, once hasEnded, the holders that can still have a descriptor of the mount.
 	remaining []Family
@@ -30,6 +33,7 @@ type peerRegistry struct {
 
 func (p *peerRegistry) detectEnd() {
 	if !p.hasEnded && p.hasMountEnded() {
+		p.refreshHeader()
 		p.hasEnded, p.remaining = true, slices.Collect(maps.Keys(p.listHolders(false)))
 	}
 }
@@ -87,7 +91,7 @@ func (r *LockRegistry) deletePeer(path string) {
 // not closed its descriptor. Otherwise no lock that they hold there expires before deadline, a time since boot that
 // can have passed.
 func (r *LockRegistry) CheckPeers(callers ...Thread) (deadline time.Duration, hasLostLock bool) {
-	deadline, lost, unrenewed := r.listSuspects()
+	deadline, lost, unrenewed := r.listSuspects(r.listUsers(callers))
 	hasCaller := func(holder Family) bool { return slices.ContainsFunc(callers, holder.HasMember) }
 	if slices.ContainsFunc(lost, hasCaller) {
 		return 0, true
@@ -99,17 +103,19 @@ func (r *LockRegistry) CheckPeers(callers ...Thread) (deadline time.Duration, ha
 }
 
 // listSuspects returns the holders on other mounts whose lock is lost or may have expired, and the earliest deadline
-// of all others.
-func (r *LockRegistry) listSuspects() (deadline time.Duration, lost, unrenewed []Family) {
+// of all others. users are those of the callers.
+func (r *LockRegistry) listSuspects(users []string) (deadline time.Duration, lost, unrenewed []Family) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.own != nil && r.own.header.peerChangeCount.Load() != r.peerChangeCount && r.listPeers() != nil {
 		return 0, nil, nil
 	}
 	deadline = math.MaxInt64
-	for _, peer := range r.peers {
+	for _, peer := range r.selectPeers(users) {
 		// A mount registers its losses before it publishes the deadline of its next lease.
+		peer.refreshHeader()
 		peerDeadline := time.Duration(peer.header.deadline.Load())
+		peer.refreshHeader()
 		isTrusted := peerDeadline > clock.Now()+minTrustDuration && !peer.header.hasEnded.Load()
 		if !isTrusted {
 			peer.detectEnd()
@@ -131,25 +137,31 @@ func (r *LockRegistry) listSuspects() (deadline time.Duration, lost, unrenewed [
 }
 
 // collectPeers forgets the holders of ended mounts once their descriptors are closed, and then deletes those
-// registries.
+// registries that belong to this user.
 func (r *LockRegistry) collectPeers() {
 	holdersByPath := map[string][]Family{}
 	r.mutex.Lock()
-	for path, peer := range r.peers {
-		peer.detectEnd()
-		if peer.hasEnded {
-			holdersByPath[path] = slices.Clone(peer.remaining)
+	for _, peers := range []map[string]*peerRegistry{r.peers, r.foreignPeers} {
+		for path, peer := range peers {
+			if peer == nil {
+				continue
+			}
+			peer.refreshHeader()
+			peer.detectEnd()
+			if peer.hasEnded {
+				holdersByPath[path] = slices.Clone(peer.remaining)
+			}
 		}
 	}
 	r.mutex.Unlock()
 	for path, holders := range holdersByPath {
 		holders = listOpenHolders(holders)
 		r.mutex.Lock()
-		if peer := r.peers[path]; peer != nil {
+		if peer := cmp.Or(r.peers[path], r.foreignPeers[path]); peer != nil {
 			peer.remaining = holders
-			if len(holders) == 0 {
-				r.deletePeer(path)
-			}
+		}
+		if len(holders) == 0 && r.peers[path] != nil {
+			r.deletePeer(path)
 		}
 		r.mutex.Unlock()
 	}
