@@ -70,7 +70,6 @@ finally:
     for mount in mounts:
         mount.kill()`
 
-
 func runWriteAfterLostLock(t *testing.T, lockUser, runtimeDirectory string) []string {
 	e2e.SkipUnlessRoot(t)
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, Hosts: 1, GatewayArgs: e2e.LongLease})
