@@ -29,6 +29,8 @@ const (
 	// eventTimeout covers a failover. Two are below the visibility timeout of a slow queue.
 	eventTimeout      = 3 * time.Second
 	hintRetryInterval = 100 * time.Millisecond
+	// eventTimeMargin covers the resolution of the time of an event, and the error of the store's estimated clock.
+	eventTimeMargin = 2 * time.Second
 	// maxCauseBytes bounds the text of a failure, which can quote a response of the store.
 	maxCauseBytes = 2048
 
@@ -63,7 +65,7 @@ func (s *Service) sendHints(ctx context.Context, request *HintRequest) ([]HintRe
 	return reply.Results, nil
 }
 
-func makeHints(event *bucket.Event) engine.Hints {
+func makeHints(event *bucket.Event, storeTime time.Time) engine.Hints {
 	switch {
 	case event.Version != "" && event.Kind == bucket.EventCreated:
 		hints := engine.Hints{Created: []model.VersionID{event.Version}}
@@ -74,7 +76,10 @@ func makeHints(event *bucket.Event) engine.Hints {
 	case event.Version != "" && event.Kind == bucket.EventDeleteMarkerCreated:
 		return engine.Hints{Markers: []model.VersionID{event.Version}}
 	}
-	return engine.Hints{HasOtherEvent: true}
+	if event.Time.IsZero() {
+		return engine.Hints{HasOtherEvent: true}
+	}
+	return engine.Hints{HasOtherEvent: true, OtherEventAge: storeTime.Sub(event.Time) - eventTimeMargin}
 }
 
 // handleEvents is the bucket.EventHandler.
@@ -84,7 +89,7 @@ func (s *Service) handleEvents(ctx context.Context, events []bucket.Event) []err
 	checks.SetLimit(ambiguityCheckConcurrency)
 	for index := range events {
 		if event := &events[index]; !engine.IsReserved(event.Key) {
-			keys = append(keys, engine.KeyHints{Key: event.Key, Hints: makeHints(event)})
+			keys = append(keys, engine.KeyHints{Key: event.Key, Hints: makeHints(event, s.bucket.GetTime())})
 			if key := &keys[len(keys)-1]; event.IsAmbiguous && len(key.Hints.Created) > 0 {
 				checks.Go(func() error { return s.verifyHints(ctx, key) })
 			}

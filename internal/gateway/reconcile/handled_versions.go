@@ -7,6 +7,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // The record of a key knows only its last few versions, so the event of an older one would wait for another import. If
@@ -60,4 +61,13 @@ func (s *Service) isHandled(key *engine.KeyHints) bool {
 	isEvent := key.Hints.Trusted != nil || len(key.Hints.Markers) > 0
 	return s.ownVersions.coversHints(key.Key, key.Hints) ||
 		isEvent && s.importedVersions.coversHints(key.Key, key.Hints)
+}
+
+// hasImportedOtherEvent reports whether key is an event without a version that has preceded a finished import.
+func (w *workers) hasImportedOtherEvent(key *engine.KeyHints) bool {
+	if key.Hints.OtherEventAge <= 0 {
+		return false
+	}
+	importTime, isKnown := w.otherEventImports.GetIfPresent(key.Key)
+	return isKnown && clock.Now()-key.Hints.OtherEventAge < importTime
 }

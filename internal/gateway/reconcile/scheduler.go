@@ -194,7 +194,7 @@ func (s *scheduler) queueHints(keys []awaitedHints, isInteractive bool) {
 	defer s.mutex.Unlock()
 	for _, key := range keys {
 		waiter := key.waiter
-		if key.Hints.IsEmpty() {
+		if key.Hints.IsEmpty() || s.workers.hasImportedOtherEvent(&key.KeyHints) {
 			waiter.setResult(nil)
 			continue
 		}
@@ -419,10 +419,14 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool[job]) {
 	}
 	t.isExportNext = t.needsExport
 	t.startTime = clock.Now()
+	hintTime, importTime := t.hintTime, t.startTime
 	s.mutex.Unlock()
 	var err error
 	if !hints.IsEmpty() && !s.workers.areImportsStopped() {
 		err = s.worker.ImportKey(s.ctx, &t.key, hints)
+	}
+	if hints.HasOtherEvent && err == nil && clock.Now()-hintTime > hintTimeout/2 {
+		s.workers.otherEventImports.Set(t.key.Name, importTime)
 	}
 	if isExport && err == nil {
 		startTime := time.Now()

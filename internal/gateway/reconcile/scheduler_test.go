@@ -92,6 +92,30 @@ func TestHintsOfAFailingKeyAreBoundedAndNoEventIsAcknowledged(t *testing.T) {
 	require.LessOrEqual(t, s.tasks["popular"].failure.hints.CountVersions(), maxHintVersionCount)
 }
 
+func TestEventWithoutAVersionIsAcknowledgedAfterASlowImport(t *testing.T) {
+	var importCount atomic.Int64
+	release := make(chan struct{})
+	s := startScheduler(t, fakeWorker{importKey: func(string, engine.Hints) error {
+		importCount.Add(1)
+		<-release
+		return nil
+	}})
+	deliverEvent := func(age, timeout time.Duration) []HintResult {
+		hints := engine.Hints{HasOtherEvent: true, OtherEventAge: age}
+		return s.submitHints([]engine.KeyHints{{Key: "a", Hints: hints}}, false, timeout)
+	}
+	require.Equal(t, []HintResult{resultInProgress}, deliverEvent(0, time.Millisecond))
+	waitUntil(t, func() bool { return importCount.Load() == 1 })
+	time.Sleep(hintTimeout/2 + time.Millisecond) // That is the duration of the import.
+	close(release)
+	waitUntil(t, func() bool { return s.countTasks() == 0 })
+
+	require.Equal(t, []HintResult{{}}, deliverEvent(time.Hour, time.Minute))
+	require.EqualValues(t, 1, importCount.Load())
+	require.Equal(t, []HintResult{{}}, deliverEvent(time.Nanosecond, time.Minute))
+	require.EqualValues(t, 2, importCount.Load(), "the second event is later than the start of the import")
+}
+
 func TestFailingExportIsRetriedAndBlocksNoOtherWork(t *testing.T) {
 	var attemptCount, otherCount atomic.Int64
 	var isRepaired atomic.Bool

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -23,8 +24,14 @@ type staleDirectory struct {
 // hasImportBacklog reports whether the imports of directory are too late, although the feed is not. It does not block.
 func (s *Service) hasImportBacklog(directory model.InodeID) bool {
 	stale := s.staleDirectories.Load()
-	return stale != nil && slices.ContainsFunc(*stale, func(other staleDirectory) bool { return other.id == directory })
+	if stale == nil {
+		return false
+	}
+	_, isStale := slices.BinarySearchFunc(*stale, staleDirectory{id: directory}, compareDirectoryIDs)
+	return isStale
 }
+
+func compareDirectoryIDs(a, b staleDirectory) int { return cmp.Compare(a.id, b.id) }
 
 // trackStaleDirectories runs until ctx ends. No lookup waits for it, since a prefix can lead through a stopped shard.
 func (s *Service) trackStaleDirectories(ctx context.Context) {
@@ -38,23 +45,27 @@ func (s *Service) trackStaleDirectories(ctx context.Context) {
 }
 
 // resolveStalePrefixes keeps the previous id of a prefix that it cannot resolve. isPathStale covers the paths through
-// a shard that stays unavailable.
+// a shard that stays unavailable. The result is sorted by id.
 func (s *Service) resolveStalePrefixes(ctx context.Context, previous []staleDirectory) []staleDirectory {
 	ctx, cancel := context.WithTimeout(ctx, pathTimeout)
 	defer cancel()
 	prefixes := s.health.Directories.ListStalePrefixes()
 	stale := make([]staleDirectory, len(prefixes))
+	previousIDs := make(map[string]model.InodeID, len(previous))
+	for _, directory := range previous {
+		previousIDs[directory.prefix] = directory.id
+	}
 	var lookups sync.WaitGroup
 	for index, prefix := range prefixes {
 		lookups.Go(func() {
 			id, _, err := s.engine.Resolver.Resolve(ctx, prefix)
-			previousIndex := slices.IndexFunc(previous, func(other staleDirectory) bool { return other.prefix == prefix })
-			if err != nil && previousIndex >= 0 {
-				id = previous[previousIndex].id
+			if err != nil {
+				id = previousIDs[prefix]
 			}
 			stale[index] = staleDirectory{prefix, id}
 		})
 	}
 	lookups.Wait()
+	slices.SortFunc(stale, compareDirectoryIDs)
 	return stale
 }

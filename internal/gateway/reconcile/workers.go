@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 
@@ -45,6 +46,8 @@ type workers struct {
 	throttle      *admission.Throttle
 	// lastWrites holds the last export of the busiest keys, after which the next one may have to wait.
 	lastWrites *otter.Cache[string, bucketWrite]
+	// otherEventImports has the clock.Now at which the last slow import of a key for an event without a version began.
+	otherEventImports *otter.Cache[string, time.Duration]
 	// formerOwner may be nil.
 	formerOwner engine.FormerOwner
 }
@@ -58,6 +61,8 @@ func newWorkers() *workers {
 		backlog:         admission.NewBacklog(),
 		throttle:        admission.NewThrottle(),
 		lastWrites:      otter.Must(&otter.Options[string, bucketWrite]{MaximumSize: 10_000}),
+
+		otherEventImports: otter.Must(&otter.Options[string, time.Duration]{MaximumSize: 10_000}),
 	}
 	// A wait fails only once the term has ended, and runTask then does nothing.
 	w.importPool = workqueue.NewPool(importConcurrency, importConcurrency, func(j job) {

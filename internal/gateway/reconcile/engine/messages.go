@@ -1,6 +1,10 @@
 package engine
 
-import "duplexfs.dev/duplexfs/internal/api/model"
+import (
+	"time"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+)
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Announcement Hints KeyHints ListedVersion
@@ -31,6 +35,9 @@ type Hints struct {
 	ListedETag string
 	// History, if set, is from a listing. It runs from the version that was current to the oldest one.
 	History []ListedVersion
+	// OtherEventAge, if positive, is a lower bound of the age of the one event that HasOtherEvent stands for. Merge
+	// drops it.
+	OtherEventAge time.Duration
 }
 
 // ListedVersion is an element of Hints.History.

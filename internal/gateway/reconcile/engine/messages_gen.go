@@ -72,8 +72,8 @@ func (z Announcement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
 	for za0001 := range z.Created {
 		o, err = z.Created[za0001].MarshalMsg(o)
@@ -120,6 +120,7 @@ func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.History[za0003].WriteTime)
 		o = msgp.AppendBool(o, z.History[za0003].IsDeleteMarker)
 	}
+	o = msgp.AppendDuration(o, z.OtherEventAge)
 	return
 }
 
@@ -322,6 +323,14 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OtherEventAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OtherEventAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -354,6 +363,7 @@ func (z *Hints) Msgsize() (s int) {
 	for za0003 := range z.History {
 		s += 1 + z.History[za0003].ID.Msgsize() + msgp.Int64Size + msgp.BoolSize
 	}
+	s += msgp.DurationSize
 	return
 }
 

@@ -11,10 +11,12 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
-// maxLateDirectoryCount bounds the directories that are stale on their own. A further one makes its shard stale.
-const maxLateDirectoryCount = 8
+// maxLateDirectoryCount bounds the directories that are stale on their own. A further one makes its shard stale,
+// and so every path through that shard. The bound exceeds the writes that a crashed gateway leaves with an unknown
+// outcome, each of which delays the events of its key.
+const maxLateDirectoryCount = 2048
 
-// DirectoryLags knows the few directories whose imports are over maxFeedLag late, although the queue has delivered
+// DirectoryLags knows the directories whose imports are over maxFeedLag late, although the queue has delivered
 // their events in time. That says nothing about the other directories of their shards. Gateways share the table as they
 // share that of ShardLags.
 type DirectoryLags struct {
