@@ -2,6 +2,7 @@ package fuseserver
 
 import (
 	"cmp"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -9,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // attributeTarget is the subject of a call that reads or changes attributes.
@@ -46,6 +48,7 @@ func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.Att
 	target := s.findChangedTarget(&input.InHeader)
 	stat, request := target.stat, newAttributeRequest(input, &target.stat)
 	size, truncates := input.GetSize()
+	lease := s.remote.GetLease()
 	var err error
 	if input.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0 && !truncates {
 		s.writeBackStores(input.NodeId)
@@ -62,8 +65,12 @@ func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.Att
 	default:
 		stat, err = s.setAttributes(target, request)
 	}
-	if target.isByName && remote.IsGone(err) { // The change counts as made just before the file lost its name.
-		stat, err = target.stat, nil
+	if target.isByName && remote.IsGone(err) {
+		// A recovery ends every lease and directory, and the file keeps its name. The kernel then looks it up again.
+		if status.Is(err, status.Stale) || s.remote.GetLease() != lease {
+			return fuse.Status(syscall.ESTALE)
+		}
+		stat, err = target.stat, nil // The change counts as made just before the file lost its name.
 		request.Mask.Copy(&stat.Attributes, &request.Attributes)
 	}
 	if err != nil {

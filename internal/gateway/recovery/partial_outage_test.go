@@ -1,0 +1,93 @@
+package recovery_test
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/gateway/admin"
+	"duplexfs.dev/duplexfs/internal/testing/admintest"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+)
+
+// claimOperations change a directory that has the file "scan" and the subdirectory "notes". check is a shell command
+// that succeeds in that directory afterwards.
+var claimOperations = []struct {
+	run   func(directory string) error
+	check string
+}{
+	{func(d string) error { return os.Remove(d + "/scan") }, "test ! -e scan"},
+	{func(d string) error { return os.Remove(d + "/notes") }, "test ! -e notes"},
+	{func(d string) error { return os.Chmod(d+"/notes", 0o700) }, `test "$(stat -c %a notes)" = 700`},
+	{func(d string) error { return os.Chmod(d+"/scan", 0o600) }, `test "$(stat -c %a scan)" = 600`},
+	{func(d string) error { return os.Mkdir(d+"/created", 0o700) }, `test "$(stat -c %a created)" = 700`},
+	{func(d string) error { return os.Rename(d+"/scan", d+"/moved") }, "test ! -e scan && grep -q saved moved"},
+	{func(d string) error { return os.WriteFile(d+"/created", []byte("new"), 0o644) }, "grep -q new created"},
+}
+
+func TestRecoveryKeepsRandomChangesOfAPartialOutage(t *testing.T) {
+	t.Parallel()
+	const claimCount, draftCount, minAcknowledgedCount = 60, 4, 15
+	seed := cmp.Or(*recoverySeed, 1)
+	t.Logf("-recovery-seed %d", seed)
+	random := rand.New(rand.NewPCG(seed, 0))
+	f := admintest.StartFixture(t, devcluster.Config{
+		Gateways: 5, Stores: 1, Hosts: 1, NFSExport: devcluster.LoopbackExport,
+		GatewayArgs: []string{"--replicas", "3", "--state-limit", "16KiB"},
+	})
+	// After its rename, the entries and the key records of a directory are on different shards.
+	f.RunScript(0, fmt.Sprintf(`for index in {1..%d}; do
+		mkdir -p in$index/notes; echo saved >in$index/scan; mv in$index claim$index; done`, claimCount+draftCount))
+	f.RequireCommand("drain")
+	admintest.WaitForReport(f, func(report admin.Status) bool { return report.State.PageCount > 0 }, "status")
+	f.RequireCommand("node", "wait")
+	lost, _ := planPartialOutage(f, connectAsOperator(f))
+	for index := claimCount + 1; index <= claimCount+draftCount; index++ {
+		address := f.Info.NFSAddresses[random.IntN(len(f.Gateways))]
+		admintest.StageDraft(t, address, fmt.Sprintf("claim%d/scan", index), fmt.Sprint("draft ", index))
+	}
+	f.RequireCommand("node", "wait")
+	for _, id := range lost {
+		f.Gateways[id-1].Kill()
+	}
+
+	var operations sync.WaitGroup
+	var checkByDirectory sync.Map
+	var acknowledgedCount atomic.Int64
+	for index := 1; index <= claimCount; index++ {
+		directory, operation := fmt.Sprint("claim", index), claimOperations[random.IntN(len(claimOperations))]
+		operations.Go(func() {
+			if operation.run(filepath.Join(f.Hosts[0].MountPath, directory)) == nil {
+				checkByDirectory.Store(directory, operation.check)
+				acknowledgedCount.Add(1)
+			}
+		})
+	}
+	require.Eventually(t, func() bool { return acknowledgedCount.Load() >= minAcknowledgedCount },
+		admintest.ConditionTimeout, time.Millisecond)
+	f.RequireCommand("recover", "--lost", fmt.Sprintf("%d,%d", lost[0], lost[1]))
+	operations.Wait()
+
+	for directory, check := range checkByDirectory.Range {
+		f.WaitForText("^kept$", func() string {
+			script := fmt.Sprintf("cd %s; %s && echo kept", directory, check)
+			output, err := f.RunProgram("bash", f.MakeScriptArguments(0, script)...)
+			return cmp.Or(output, fmt.Sprint(err))
+		})
+	}
+	bodies := slices.Collect(maps.Values(readObjects(f, "claim")))
+	for index := claimCount + 1; index <= claimCount+draftCount; index++ {
+		require.Contains(t, bodies, fmt.Sprint("draft ", index))
+	}
+	t.Logf("acknowledged changes: %d", acknowledgedCount.Load())
+}
