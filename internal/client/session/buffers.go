@@ -3,6 +3,7 @@ package session
 import (
 	"container/list"
 	"context"
+	"math"
 	"sync"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -43,6 +44,14 @@ type buffers struct {
 	// uploadWaiters wait for the end of an upload, in order.
 	uploadWaiters turn
 	uploadEnded   chan struct{}
+	// waitingCalls holds *waitingCall.
+	waitingCalls list.List
+}
+
+// waitingCall is a call that waits for uploads. Each of the next restartCount stored chunks restarts its timeout.
+type waitingCall struct {
+	ctx          context.Context
+	restartCount int
 }
 
 // segmentState is the part of a handle that holds its written bytes until they are chunks.
@@ -80,6 +89,7 @@ func (h *openHandle) awaitBufferSpace(ctx context.Context, byteCount uint64) err
 	if byteCount < minSegmentBytes && b.allocatedBytes <= hardBufferLimit {
 		return nil
 	}
+	defer b.waitingCalls.Remove(b.waitingCalls.PushBack(&waitingCall{ctx, math.MaxInt}))
 	if s.takeTurn(ctx, &b.uploadWaiters) != nil {
 		return errUploadTimeout
 	}
@@ -195,6 +205,12 @@ func (h *openHandle) finishUpload(segment *handle.Segment, ref *chunkref.Ref, er
 	}
 	segment.Data, segment.Chunk = nil, ref
 	h.session.remote.RecordChunk(*ref)
+	for element := b.waitingCalls.Front(); element != nil; element = element.Next() {
+		if call := element.Value.(*waitingCall); call.restartCount > 0 {
+			call.restartCount--
+			remote.RestartTimeout(call.ctx)
+		}
+	}
 }
 
 // storeWrites uploads the unsaved bytes of h, unless they can travel in a request of at most inlineLimit bytes.
@@ -211,11 +227,19 @@ func (h *openHandle) storeWrites(ctx context.Context, inlineLimit int) error {
 				h.uploadSegment(segment)
 			}
 		}
-		if s.await(ctx, s.buffers.uploads[segments[0]]) != nil {
+		if s.awaitUpload(ctx, segments[0]) != nil {
 			return errUploadTimeout
 		}
 	}
 	return h.Failure()
+}
+
+// awaitUpload waits for the upload of segment. The uploads that are running now share its link and can end first.
+// Only so many restart the timeout, because segment may be waiting for a shard that is down.
+func (s *Session) awaitUpload(ctx context.Context, segment *handle.Segment) error {
+	b := &s.buffers
+	defer b.waitingCalls.Remove(b.waitingCalls.PushBack(&waitingCall{ctx, len(b.uploads)}))
+	return s.await(ctx, b.uploads[segment])
 }
 
 // closeIfOpen closes segment if a handle of the file is still filling it.
