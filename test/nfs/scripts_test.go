@@ -94,6 +94,19 @@ func TestAppendFollowsTheTruncationOfAnotherHost(t *testing.T) {
 	require.Empty(t, f.listConflictCopies())
 }
 
+func TestReaderDoesNotMoveTheEndOfAnAppender(t *testing.T) {
+	f, h := newLogFixture(t)
+	h.runSource(`
+		other = os.open("log", os.O_RDWR | os.O_TRUNC | os.O_CREAT)
+		os.close(other)
+		write_synced(log, b"b,")
+		second = open_log("log")
+		for descriptor, record in (second, b"c,"), (log, b"d,"), (second, b"e,"):
+			read_file("log")
+			write_synced(descriptor, record)`)
+	f.requireContent("log", "b,c,d,e,")
+}
+
 func TestAppendWaitsForTheCloseOfABareTruncation(t *testing.T) {
 	f, h := newLogFixture(t)
 	h.runSource(`truncator = open_rewrite("log"); write_synced(log, b"b,")`)

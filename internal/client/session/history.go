@@ -97,7 +97,11 @@ func (h *openHandle) observeRead(caller Caller, start, end uint64, purpose readP
 	h.RecordRead(read)
 	h.noteSuspectRead(caller, start, end)
 	for _, writer := range h.listDependentWriters(reader) {
-		writer.changeContent(func() bool { return writer.RecordReadElsewhere(h.Base(), read) })
+		known := read
+		if h.session.config.KeepsViews { // The front end would go on writing at the end that it has cached.
+			known.End = min(known.End, writer.Size())
+		}
+		writer.changeContent(func() bool { return writer.RecordReadElsewhere(h.Base(), known) })
 	}
 	current := protocol.FileRevision{Inode: base.Inode, Revision: base.Revision}
 	isAtEnd := purpose == readByCall && end >= base.Size

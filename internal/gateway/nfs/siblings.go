@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
 )
 
@@ -72,6 +73,25 @@ func (c *client) mustAwaitTruncation(v *view) bool {
 	truncators := slices.DeleteFunc(c.listSiblings(v), func(other *view) bool { return !other.isTruncating() })
 	return len(truncators) > 0 && !v.file.HasCopy() &&
 		!slices.ContainsFunc(truncators, func(other *view) bool { return other.file.GetStatus().HasWrites })
+}
+
+// awaitSiblingClose precedes the commit of the view of the current file handle. A sibling's rewrite that is committed
+// can be closed too, with its CLOSE still to come. An append would then lose a race that it has not entered.
+func (c *compound) awaitSiblingClose() {
+	handle := c.current.handle
+	if len(c.client.listViews(handle.inode)) < 2 {
+		return
+	}
+	file := c.client.lockFile(handle.inode)
+	v := findView(file.views, handle)
+	mayRace := v != nil && v.getContent() != nil && !v.isEditing() &&
+		slices.ContainsFunc(c.client.listSiblings(v), func(other *view) bool {
+			return other.draft.isCommitted && other.isEditing()
+		})
+	c.client.unlockFile(file)
+	if mayRace { // This waits as an open does. The commit reports an error.
+		_, _, _ = c.client.lookupHandle(handle, remote.LookupOptions{NeedsContent: true})
+	}
 }
 
 // publishEarlierAppends precedes a truncation through v, which must remove what the host has appended before it.

@@ -176,6 +176,9 @@ func (c *compound) writeFile(arguments *nfsv4.Write4args) error {
 	if arguments.Stable < nfsv4.UNSTABLE4 || arguments.Stable > nfsv4.FILE_SYNC4 {
 		return errBadXDR
 	}
+	if arguments.Stable != nfsv4.UNSTABLE4 {
+		c.awaitSiblingClose()
+	}
 	verifier, stability := c.client.getWriteVerifier(), nfsv4.UNSTABLE4
 	err := c.changeContent(arguments.Stateid, func(v *view, open *openState) error {
 		err := c.writeView(v, open, arguments.Data, arguments.Offset)
@@ -336,6 +339,7 @@ func (c *compound) commitFile() error {
 	if err != nil {
 		return err
 	}
+	c.awaitSiblingClose()
 	file := c.client.lockFile(c.current.handle.inode)
 	defer c.client.unlockFile(file)
 	if v := findView(file.views, c.current.handle); v != nil {
