@@ -50,3 +50,13 @@ func TestRestrictionByAnObjectClientSurvivesTheExportOfATouch(t *testing.T) {
 		return e2e.CompareContent("0100600", []byte(f.HeadObject("doc").Metadata["file-permissions"]))
 	})
 }
+
+func TestChmodWhoseExportAPutHasOvertakenSurvivesTheLossOfTheCluster(t *testing.T) {
+	f := e2e.StartMinimalCluster(t, "--export-delay=20s")
+	f.Hosts[0].RunScript("umask 0; printf first > doc")
+	f.RunTool("sync", f.Directory)
+	f.Hosts[0].RunScript("chmod 644 doc")
+	f.ImportObject("doc", "second")
+	f.StartSuccessorCluster()
+	require.Equal(t, "644", f.Hosts[0].RunScript("stat -c %a doc"))
+}

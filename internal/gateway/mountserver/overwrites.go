@@ -88,8 +88,10 @@ func (c *call) findForeignOverwrite(
 ) (*protocol.UnsavedOverwrite, error) {
 	requested := stat.Attributes
 	request.Mask.Copy(&requested, &request.Attributes)
-	isExposing := stat.Size > 0 && !isPublic(stat.Attributes) && stat.Attributes.IsExposedBy(requested)
-	if stat.Kind != model.KindFile || !isExposing || version.GetActive() < 5 {
+	// A new owner can be in a group that has fewer rights than other users.
+	isExposing := stat.Attributes.IsExposedBy(requested) || requested.UID != stat.Attributes.UID
+	if stat.Kind != model.KindFile || stat.Size == 0 || isPublic(stat.Attributes) || !isExposing ||
+		version.GetActive() < 5 {
 		return nil, nil
 	}
 	err := clock.Sleep(ctx, c.term.writers.completeTime-clock.Now())

@@ -60,6 +60,7 @@ func (e *Engine) applyImportWithPermissions(
 		return false, err
 	}
 	state.Record.Sequence, request.StoredPermissions = current.Record.Sequence, &unstored.Attributes
+	request.HasPermissionRecord = true
 	return e.applyImport(ctx, state, request)
 }
 

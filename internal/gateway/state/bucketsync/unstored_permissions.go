@@ -31,7 +31,8 @@ func getUnstoredPermissions(txn *statemachine.Txn, request *keytable.Import) (*n
 }
 
 // findUnstoredPermissions returns the permissions that request would give to the name at location, if
-// request.StoredPermissions would expose them, and otherwise nil. replaced is the entry there, or nil.
+// request.StoredPermissions would expose them or no version has them, and otherwise nil. replaced is the entry there,
+// or nil.
 func findUnstoredPermissions(
 	txn *statemachine.Txn, directory *namespace.Directory, location model.Location, replaced *namespace.Entry,
 	request *keytable.Import,
@@ -50,8 +51,23 @@ func findUnstoredPermissions(
 		}
 	}
 	attributes, _ := resolveImportedAttributes(txn, directory, location, replaced, &preview)
-	if !attributes.IsExposedBy(*request.StoredPermissions) {
+	// Otherwise a restore or a new cluster would take outdated ones from an older version.
+	isUnstated := hasUnexportedPermissions(replaced, request, attributes) && !request.HasPermissionRecord &&
+		txn.ClusterVersion >= 5
+	if !isUnstated && !attributes.IsExposedBy(*request.StoredPermissions) {
 		return nil
 	}
 	return new(attributes.GetPermissions())
+}
+
+// hasUnexportedPermissions reports whether the version that request replaces can have other permissions than kept,
+// which come from replaced.
+func hasUnexportedPermissions(replaced *namespace.Entry, request *keytable.Import, kept model.Attributes) bool {
+	if !replaced.IsVisible() || request.Previous == "" || replaced.Change <= replaced.Sync.Change {
+		return false
+	}
+	if previous := replaced.Sync.ReplacedPermissions; previous != nil {
+		return *previous != kept.GetPermissions()
+	}
+	return replaced.Sync.PermissionChange != nil
 }

@@ -186,6 +186,8 @@ type Import struct {
 	RepeatedPermissions *model.Attributes
 	// BuriedChange is set for a file with ImportShadowed whose version has changed only the permissions.
 	BuriedChange *BuriedChange
+	// HasPermissionRecord means that StoredPermissions are those of a record.
+	HasPermissionRecord bool
 }
 
 // BuriedChange is an object client's change of permissions that an export has overwritten unknowingly.
