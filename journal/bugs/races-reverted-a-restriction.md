@@ -15,4 +15,6 @@
 - **Cost:** A PUT that passes on `duplexfs-export` costs a listing and usually one HEAD. A PUT that repeats the
   attributes of a version without that item still states them, so the example now drops them. If another PUT with the
   same id has changed an item in between, the later PUT counts as stating it.
+- **Later:** the model test found that `restore` and a new cluster took the permissions of an older version after a PUT
+  had overtaken the export of a `chmod`. The import of such a PUT now writes a permission record first.
 - **Tests:** `test/permissions/stated_permissions_test.go`, `TestResolutionKeepsThePresentPermissionsOfTheDocument`.

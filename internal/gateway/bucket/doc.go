@@ -61,6 +61,7 @@
 //	retained/     retained copies
 //	evicted/      pages of evicted state
 //	permissions/  the permissions of versions that state none
+//	version-probe reveals, with version-probe-HASH, a copy of the bucket that has other version ids
 //	root          the permissions of the root directory
 //	markers/      directory markers, for stores that drop their metadata or versions
 //	displaced/    pointers to the replaced versions of renamed files, for a recovery
