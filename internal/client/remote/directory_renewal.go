@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
 // Directory leases are renewed in three ways:
@@ -22,6 +23,8 @@ type directoryRenewals struct {
 	dirlease.Rounds
 	// isUsed means that the cache was used in the current interval. isPeriodic means that the rounds are running.
 	isUsed, isPeriodic atomic.Bool
+	// lookups has those of cached directories whose renewal has failed.
+	lookups workqueue.ResultCoalescer[model.Location, Entry]
 }
 
 // GetLeasedDirectory returns the cached directory at location and how long it stays valid without

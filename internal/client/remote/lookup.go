@@ -57,9 +57,36 @@ type Entry struct {
 
 // LookupName returns the entry at location, or ErrNotFound. It is as current as an answer of the shard's leader.
 func (c *Client) LookupName(ctx context.Context, location model.Location, options LookupOptions) (Entry, error) {
-	if cached, isLeased := c.FindLeasedDirectory(location); isLeased {
+	cached, isLeased := c.FindLeasedDirectory(location)
+	switch {
+	case isLeased:
 		return Entry{Snapshot: &model.Snapshot{Stat: cached}}, nil
+	case cached.Inode != 0:
+		return c.lookupExpiredDirectory(ctx, location, options)
 	}
+	return c.fetchName(ctx, location, options)
+}
+
+// lookupExpiredDirectory sends one lookup at a time. Every path through the directory waits while its shard has no
+// leader, and their lookups would all reach the next one together.
+func (c *Client) lookupExpiredDirectory(
+	ctx context.Context, location model.Location, options LookupOptions,
+) (Entry, error) {
+	isOwnResult := false
+	entry, err := c.directoryRenewals.lookups.Do(ctx, location, func(Entry) (Entry, error) {
+		isOwnResult = true
+		if cached, remaining := c.GetLeasedDirectory(location); remaining > 0 {
+			return Entry{Snapshot: &model.Snapshot{Stat: cached}}, nil
+		}
+		return c.fetchName(ctx, location, options)
+	})
+	if isOwnResult || err == nil && entry.Snapshot.Stat.Kind == model.KindDirectory {
+		return entry, err
+	}
+	return c.fetchName(ctx, location, options) // The entry of a file depends on options.
+}
+
+func (c *Client) fetchName(ctx context.Context, location model.Location, options LookupOptions) (Entry, error) {
 	reply, isChecked, err := c.fetchEntry(ctx, location, options)
 	if err != nil {
 		return Entry{}, err

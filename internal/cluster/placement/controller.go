@@ -59,6 +59,7 @@ func RunController(
 			return
 		}
 	}
+	c.weights.isBusy = hasReserves(router.Topology())
 	var pollers sync.WaitGroup
 	defer pollers.Wait()
 	isPolled := map[membership.NodeID]bool{}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
@@ -9,17 +10,17 @@ import (
 
 // See journal/decisions/leaders-by-capacity.md.
 const (
-	// A node is congested if its latency exceeds 1.5 times that of the median node by congestionMargin. It has spare
+	// A node is congested if its latency exceeds twice that of the median node by congestionMargin. It has spare
 	// capacity below half of that excess.
 	congestionMargin = 10 * time.Millisecond
 	// congestionDelay is how long a node is congested before it gives up a shard, and the least time between two such
 	// transfers in the cluster.
-	congestionDelay = 2 * time.Second
+	congestionDelay = time.Second
 	// releaseInterval exceeds the time for which a new leader serves hosts that refill their caches.
 	releaseInterval = 5 * time.Second
 	// A node that has given up a shard keeps its reserve for retryDelay. Each failed retry doubles that.
-	retryDelay         = time.Minute
-	maxFailedRetries   = 4
+	retryDelay         = 20 * time.Second
+	maxFailedRetries   = 5
 	failedRetryTimeout = 2 * retryDelay << maxFailedRetries
 	// Congestion reserves at most one in shardsPerReserve shards, because beyond that the next leaders are congested too.
 	shardsPerReserve = 3
@@ -40,6 +41,11 @@ type reserveState struct {
 	failedRetryCount int
 }
 
+// hasReserves reports whether the controller that wrote topology found the cluster busy.
+func hasReserves(topology *membership.Topology) bool {
+	return slices.ContainsFunc(topology.Members, func(member membership.Member) bool { return member.ReservedWeight > 0 })
+}
+
 // updateMembers sets Member.ReservedWeight.
 func (c *reserveController) updateMembers(
 	topology *membership.Topology, observed []PeerLatency, isBusy bool, now time.Duration,
@@ -52,10 +58,11 @@ func (c *reserveController) updateMembers(
 		return
 	}
 	latencies, median := summarizeLatencies(observed)
-	maxExcess, led, highestWeight := median/2+congestionMargin, groupByLeader(topology), 0
+	maxExcess, led, highestWeight := median+congestionMargin, groupByLeader(topology), 0
 	for _, shards := range led {
 		highestWeight = max(highestWeight, sumWeights(shards))
 	}
+	getSpareNode := func() *membership.Member { return findSpareNode(topology, latencies, median+maxExcess/2) }
 	for _, id := range topology.ListNodes() {
 		member, state, excess := topology.GetMember(id), c.getState(id, now), latencies[id]-median
 		if excess <= maxExcess {
@@ -67,7 +74,7 @@ func (c *reserveController) updateMembers(
 			member.ReservedWeight = highestWeight - sumWeights(led[id])
 			state.nextReleaseTime = max(state.nextReleaseTime, now+releaseInterval)
 		case now-state.uncongestedTime >= congestionDelay:
-			if now >= c.nextRaiseTime && raiseReserve(topology, led, member) {
+			if now >= c.nextRaiseTime && raiseReserve(topology, led, member, getSpareNode()) {
 				c.nextRaiseTime = now + congestionDelay
 				state.recordRaise(now)
 			}
@@ -83,7 +90,7 @@ func (c *reserveController) getState(id membership.NodeID, now time.Duration) *r
 		c.nodes = map[membership.NodeID]*reserveState{}
 	}
 	if c.nodes[id] == nil {
-		c.nodes[id] = &reserveState{uncongestedTime: now}
+		c.nodes[id] = &reserveState{uncongestedTime: now, nextReleaseTime: now + releaseInterval}
 	}
 	return c.nodes[id]
 }
@@ -98,16 +105,36 @@ func (s *reserveState) recordRaise(now time.Duration) {
 	s.nextReleaseTime = now + retryDelay<<s.failedRetryCount
 }
 
-// raiseReserve makes balanceLeaders move one shard of member to the node with the least load, and reports whether the
-// limit on all reserves permits that.
-func raiseReserve(topology *membership.Topology, led shardsByLeader, member *membership.Member) bool {
+// findSpareNode returns the node without a fault that has the largest reserve and at most maxLatency, or nil.
+func findSpareNode(
+	topology *membership.Topology, latencies map[membership.NodeID]time.Duration, maxLatency time.Duration,
+) (spare *membership.Member) {
+	largestReserve := 0
+	for _, id := range topology.ListNodes() {
+		member := topology.GetMember(id)
+		if member.RankFaults() == 0 && latencies[id] <= maxLatency && member.ReservedWeight > largestReserve {
+			spare, largestReserve = member, member.ReservedWeight
+		}
+	}
+	return spare
+}
+
+// raiseReserve makes balanceLeaders move one shard of member, and reports whether the limit on all reserves permits
+// that. The shard goes to spare, unless that is nil, because the nodes without a reserve already lead more than usual.
+func raiseReserve(topology *membership.Topology, led shardsByLeader, member, spare *membership.Member) bool {
 	leastLoad, reservedWeight := math.MaxInt, member.ReservedWeight
 	for _, id := range topology.ListNodes() {
 		if other := topology.GetMember(id); other != member && other.RankFaults() == 0 {
 			leastLoad, reservedWeight = min(leastLoad, getLoad(topology, led, id)), reservedWeight+other.ReservedWeight
 		}
 	}
-	if len(led[member.ID]) == 0 || leastLoad == math.MaxInt || reservedWeight*shardsPerReserve >= topology.ShardCount() {
+	switch {
+	case len(led[member.ID]) == 0 || leastLoad == math.MaxInt:
+		return false
+	case spare != nil:
+		spare.ReservedWeight--
+		leastLoad = min(leastLoad, getLoad(topology, led, spare.ID))
+	case reservedWeight*shardsPerReserve >= topology.ShardCount():
 		return false
 	}
 	member.ReservedWeight = max(member.ReservedWeight+1, leastLoad+2-sumWeights(led[member.ID]))

@@ -89,7 +89,7 @@ func TestCongestedNodeKeepsWhatItCanLeadAndRarelyRetries(t *testing.T) {
 	require.Len(t, c.runController(retryDelay/2), 2)
 	require.Equal(t, 2, c.countShards(3))
 	c.runController(time.Hour)
-	require.LessOrEqual(t, len(c.runController(time.Hour)), 8, "a retry takes two transfers")
+	require.LessOrEqual(t, len(c.runController(time.Hour)), 12, "a retry takes two transfers")
 	delete(c.capacities, 3)
 	c.runController(retryDelay<<maxFailedRetries + time.Minute)
 	require.Equal(t, 4, c.countShards(3))
@@ -123,4 +123,26 @@ func TestSuccessorsShareTheShardsOfAFailedNodeByTheirLoad(t *testing.T) {
 	}
 	require.NotContains(t, shardCounts, membership.NodeID(4))
 	require.NotContains(t, shardCounts, membership.NodeID(1))
+}
+
+func TestShardOfACongestedNodeGoesToANodeWhoseCongestionHasEnded(t *testing.T) {
+	c := newSimulatedCluster()
+	c.capacities[3] = 1
+	c.runController(retryDelay / 2)
+	c.capacities = map[membership.NodeID]int{4: c.countShards(4) - 1}
+	c.runController(3 * pollInterval)
+	require.Equal(t, c.capacities[4], c.countShards(4))
+	require.Equal(t, 2, c.countShards(3))
+}
+
+func TestNewControllerKeepsTheReservesUntilItHasMeasuredNoLoad(t *testing.T) {
+	c := newSimulatedCluster()
+	meter, reports := weightMeter{isBusy: true}, make([]ShardReport, len(c.topology.Shards))
+	for index := range reports {
+		reports[index].Term = 1
+	}
+	meter.weighShards(c.topology, reports, c.now)
+	require.True(t, meter.isBusy)
+	meter.weighShards(c.topology, reports, c.now+weightInterval)
+	require.False(t, meter.isBusy)
 }

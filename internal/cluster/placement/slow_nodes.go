@@ -59,6 +59,8 @@ func (d slowNodeDetector) markMembers(
 		state := d[member.ID]
 		if member.IsSlow {
 			delay = recoveryDelay << (2 * state.relapseCount)
+		} else if member.ReservedWeight > 0 { // Giving up one shard at a time may end the outlier.
+			delay *= 2
 		}
 		switch isOutlier := latencies[member.ID] > limit || slices.Contains(slowDisks, member.ID); {
 		case isOutlier == member.IsSlow:

@@ -30,7 +30,9 @@ func (m *weightMeter) weighShards(topology *membership.Topology, reports []Shard
 	if previous != nil && elapsed < weightInterval {
 		return
 	}
-	m.startTime, m.reports = now, reports
+	if m.startTime, m.reports = now, reports; previous == nil {
+		return
+	}
 	rates, sum, hasNewLeader := make([]float64, len(previous)), 0.0, false
 	for shard := 1; shard < len(rates); shard++ {
 		if reports[shard].Term != previous[shard].Term || reports[shard].Term == 0 {
