@@ -32,6 +32,7 @@ type controller struct {
 	repairDelay time.Duration
 	slowNodes   slowNodeDetector
 	weights     weightMeter
+	activity    activityMeter
 	reserves    reserveController
 
 	mutex        sync.Mutex
@@ -59,7 +60,9 @@ func RunController(
 			return
 		}
 	}
-	c.weights.isBusy = hasReserves(router.Topology())
+	if hasReserves(router.Topology()) {
+		c.activity.busyUntil = clock.Now() + busyDuration
+	}
 	var pollers sync.WaitGroup
 	defer pollers.Wait()
 	isPolled := map[membership.NodeID]bool{}
@@ -214,5 +217,5 @@ func (c *controller) applyObservations(topology *membership.Topology) {
 	}
 	c.slowNodes.markMembers(topology, latencies, clock.Now(), slowDisks...)
 	c.weights.weighShards(topology, newest, clock.Now())
-	c.reserves.updateMembers(topology, latencies, c.weights.isBusy, clock.Now())
+	c.reserves.updateMembers(topology, latencies, c.activity.isBusy(topology, newest, clock.Now()), clock.Now())
 }

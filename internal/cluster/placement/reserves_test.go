@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -135,14 +136,21 @@ func TestShardOfACongestedNodeGoesToANodeWhoseCongestionHasEnded(t *testing.T) {
 	require.Equal(t, 2, c.countShards(3))
 }
 
-func TestNewControllerKeepsTheReservesUntilItHasMeasuredNoLoad(t *testing.T) {
-	c := newSimulatedCluster()
-	meter, reports := weightMeter{isBusy: true}, make([]ShardReport, len(c.topology.Shards))
-	for index := range reports {
-		reports[index].Term = 1
+func TestClusterIsBusyFromItsFirstSecondsOfLoadAndThroughElections(t *testing.T) {
+	topology, now := newSimulatedCluster().topology, time.Hour
+	var meter activityMeter
+	reports := make([]ShardReport, len(topology.Shards))
+	runLoad := func(term, rate uint64, duration time.Duration) (isBusy bool) {
+		for end := now + duration; now < end; now += pollInterval {
+			for index := range reports {
+				reports[index] = ShardReport{Term: term, WorkCount: reports[index].WorkCount + rate}
+			}
+			isBusy = meter.isBusy(topology, slices.Clone(reports), now)
+		}
+		return isBusy
 	}
-	meter.weighShards(c.topology, reports, c.now)
-	require.True(t, meter.isBusy)
-	meter.weighShards(c.topology, reports, c.now+weightInterval)
-	require.False(t, meter.isBusy)
+	require.False(t, runLoad(1, minUnitRate/10, time.Minute))
+	require.True(t, runLoad(1, minUnitRate, 2*activityInterval))
+	require.True(t, runLoad(2, 0, busyDuration/2))
+	require.False(t, runLoad(2, 0, busyDuration))
 }

@@ -20,8 +20,6 @@ const (
 type weightMeter struct {
 	startTime time.Duration
 	reports   []ShardReport
-	// isBusy means that the average node did at least minUnitRate in the last interval.
-	isBusy bool
 }
 
 // weighShards updates Placement.ExtraWeight after each weightInterval in which no leader changed.
@@ -30,22 +28,14 @@ func (m *weightMeter) weighShards(topology *membership.Topology, reports []Shard
 	if previous != nil && elapsed < weightInterval {
 		return
 	}
-	if m.startTime, m.reports = now, reports; previous == nil {
-		return
-	}
-	rates, sum, hasNewLeader := make([]float64, len(previous)), 0.0, false
+	*m = weightMeter{now, reports}
+	rates, sum := make([]float64, len(previous)), 0.0
 	for shard := 1; shard < len(rates); shard++ {
 		if reports[shard].Term != previous[shard].Term || reports[shard].Term == 0 {
-			hasNewLeader = true
-			continue
+			return
 		}
 		rates[shard] = float64(reports[shard].WorkCount-previous[shard].WorkCount) / elapsed.Seconds()
 		sum += rates[shard]
-	}
-	// The work of a shard with a new leader is unknown, so it cannot show that the load has ended.
-	m.isBusy = sum >= float64(minUnitRate*len(topology.ListNodes())) || m.isBusy && hasNewLeader
-	if hasNewLeader {
-		return
 	}
 	unitRate := max(sum/float64(topology.ShardCount()), minUnitRate)
 	for shard, rate := range rates {
