@@ -285,3 +285,13 @@ func TestEachRetainedSaveToARemovedFileKeepsItsTags(t *testing.T) {
 		})
 	}
 }
+
+func TestRetainedSaveToARemovedDirectoryHasItsFormerPath(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].RunScript("mkdir -p claims/4711; printf base > claims/4711/scan")
+	f.RunTool("sync", f.Directory)
+	file := f.Hosts[0].StartWrite("claims/4711/scan", os.O_WRONLY, "personal")
+	f.Hosts[0].RunScript("rm -r claims/4711")
+	require.NoError(t, file.Sync())
+	f.WaitForRetainedCopies(e2e.RetainedCopies{"claims/4711/scan": {"personal"}})
+}

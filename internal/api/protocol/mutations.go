@@ -139,6 +139,8 @@ type SaveRequest struct {
 	OwnsOverwrite bool
 	// PreviousAttributes, if set, limits Mask to the attributes that File still has. See CreatorPriority.
 	PreviousAttributes *model.Attributes
+	// FormerDirectories are set with OnlyRetains and LacksDirectory. They led from the mount's root to the file.
+	FormerDirectories []string
 }
 
 // IsDraftOnly reports whether r changes its staged draft and not the file.

@@ -1446,8 +1446,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 48
-	o = append(o, 0xdc, 0x0, 0x30)
+	// array header, size 49
+	o = append(o, 0xdc, 0x0, 0x31)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1616,6 +1616,10 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "PreviousAttributes")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDirectories)))
+	for za0004 := range z.FormerDirectories {
+		o = msgp.AppendString(o, z.FormerDirectories[za0004])
 	}
 	return
 }
@@ -2182,6 +2186,27 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerDirectories")
+			return
+		}
+		if cap(z.FormerDirectories) >= int(zb0008) {
+			z.FormerDirectories = (z.FormerDirectories)[:zb0008]
+		} else {
+			z.FormerDirectories = make([]string, zb0008)
+		}
+		for za0004 := range z.FormerDirectories {
+			z.FormerDirectories[za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerDirectories", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2253,6 +2278,10 @@ func (z *SaveRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.PreviousAttributes.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.FormerDirectories {
+		s += msgp.StringPrefixSize + len(z.FormerDirectories[za0004])
 	}
 	return
 }

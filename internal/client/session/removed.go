@@ -207,7 +207,10 @@ func (h *openHandle) retainWrites(ctx context.Context) error {
 	if status.Is(err, status.Stale) || status.Is(err, status.PermissionDenied) {
 		// The directory is gone, or has left the host's prefix. It no longer protects the content.
 		var root model.Stat
-		s.runUnlocked(func() { _, root, err = s.remote.ResolveRoot(ctx, true) })
+		s.runUnlocked(func() {
+			request.FormerDirectories = s.remote.ListKnownDirectories(request.File.Location.Directory)
+			_, root, err = s.remote.ResolveRoot(ctx, true)
+		})
 		request.File.Location.Directory, request.LacksDirectory = root.Inode, true
 		request.BaseSnapshot.Stat.Attributes.Mode = 0o600
 		if err == nil {

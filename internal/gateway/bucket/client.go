@@ -79,9 +79,11 @@ type Client struct {
 	// defaultKMSKey is that of a write that inherits none. It is nil before the probe.
 	defaultKMSKey atomic.Pointer[string]
 	isUnversioned atomic.Bool
-	isQueuePaused atomic.Bool
-	awaitFeedTurn func(context.Context) error
-	hasObjectLock atomic.Bool
+	// namesDeleteMarkers means that a response to HEAD has had the id of a delete marker.
+	namesDeleteMarkers atomic.Bool
+	isQueuePaused      atomic.Bool
+	awaitFeedTurn      func(context.Context) error
+	hasObjectLock      atomic.Bool
 	// ownership is nil unless SetOwnership has been called.
 	ownership atomic.Pointer[Ownership]
 }
@@ -126,7 +128,9 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		if client.queue, err = newEndpoint(queueURL, "sqs", config); err != nil {
+		queueConfig := config
+		queueConfig.Region = getQueueRegion(queueURL.Hostname(), config.Region)
+		if client.queue, err = newEndpoint(queueURL, "sqs", queueConfig); err != nil {
 			return nil, err
 		}
 	}

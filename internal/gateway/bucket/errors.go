@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -30,6 +31,8 @@ type Error struct {
 	// ServiceCode is the store's name of the error, such as "NoSuchKey".
 	ServiceCode string
 
+	// deleteMarker is the current version of a key that a HEAD has not found, if the response names it.
+	deleteMarker     model.VersionID
 	isOutcomeUnknown bool
 	// isWriteRefused means that the store refused a request that can create a version.
 	isWriteRefused bool
@@ -149,7 +152,11 @@ func decodeResponseError(request *request, response *response) *Error {
 		}
 		return failure
 	}
-	return newServiceError(request, response.httpStatus, document)
+	failure := newServiceError(request, response.httpStatus, document)
+	if response.header.Get("X-Amz-Delete-Marker") == "true" {
+		failure.deleteMarker = model.VersionID(response.header.Get("X-Amz-Version-Id"))
+	}
+	return failure
 }
 
 // needsStoreOrigin reports whether the status of response counts as an answer only if the store has sent it.

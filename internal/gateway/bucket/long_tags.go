@@ -13,23 +13,36 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 )
 
-// maxTagHeaderBytes leaves room for the other headers within the limit of 8 KB. It fits any tags without escapes.
-const maxTagHeaderBytes = 4096
+const (
+	// maxHeaderBytes is Amazon's limit for the headers of a write.
+	maxHeaderBytes = 8 << 10
+	// reservedHeaderBytes covers those that follow the tags: a signature, a session token, a condition and the encryption.
+	reservedHeaderBytes = 2 << 10
+	headerFramingBytes  = len(": \r\n")
+)
 
 var optionalEscapeRemover = strings.NewReplacer("%2F", "/", "%3A", ":", "%40", "@", "%20", "+")
 
-// formatTagHeader returns the value of x-amz-tagging for tags, and whether a request has room for it.
-func formatTagHeader(tags string) (value string, fits bool) {
-	if len(tags) > maxTagHeaderBytes {
+// addTags follows the other metadata of r, and reports whether r has room for tags.
+func (r *request) addTags(tags string) (fits bool) {
+	freeBytes := maxHeaderBytes - reservedHeaderBytes
+	for _, header := range r.headers {
+		freeBytes -= len(header.name) + len(header.value) + headerFramingBytes
+	}
+	if len(tags) > freeBytes {
 		tags = optionalEscapeRemover.Replace(tags)
 	}
-	return tags, len(tags) <= maxTagHeaderBytes
+	if len(tags) > freeBytes {
+		return false
+	}
+	r.addHeader("x-amz-tagging", tags)
+	return true
 }
 
 // PutLongTags gives the new version written those tags of metadata that its write had no room for.
 // The version exists in any case, so a failure is only logged.
 func (c *Client) PutLongTags(ctx context.Context, written *model.ObjectRef, metadata *Metadata) {
-	if _, fits := formatTagHeader(metadata.Tags); fits {
+	if !metadata.hasOmittedTags {
 		return
 	}
 	if _, err := retryTest(ctx, func() (bool, error) { return true, c.putTags(ctx, written, metadata.Tags) }); err != nil {

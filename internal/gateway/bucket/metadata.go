@@ -62,6 +62,9 @@ type Metadata struct {
 	Lock ObjectLock
 	// IsModeAssumed means that the mode in User is Config.UnknownMarkerMode, which no write has stated.
 	IsModeAssumed bool
+
+	// hasOmittedTags means that the last request with this metadata had no room for Tags.
+	hasOmittedTags bool
 }
 
 // Object describes one version.
@@ -244,19 +247,19 @@ func (c *Client) addMetadata(r *request, metadata *Metadata) {
 	if c.store.countsMetadataPrefix.Load() {
 		prefixLength = len(userPrefix)
 	}
-	metadata = metadata.encodeOverflow(prefixLength)
+	encoded := metadata.encodeOverflow(prefixLength)
 	c.addObjectLock(r, metadata.Lock)
 	if metadata.ContentType != "" {
 		r.addHeader("content-type", metadata.ContentType)
 	}
-	if tags, fits := formatTagHeader(metadata.Tags); tags != "" && fits {
-		r.addHeader("x-amz-tagging", tags)
-	}
-	for name, value := range metadata.Headers {
+	for name, value := range encoded.Headers {
 		r.addHeader(name, value)
 	}
-	for name, value := range metadata.User {
+	for name, value := range encoded.User {
 		r.addHeader(userPrefix+name, value)
+	}
+	if metadata.Tags != "" {
+		metadata.hasOmittedTags = !r.addTags(metadata.Tags)
 	}
 }
 

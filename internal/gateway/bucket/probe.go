@@ -136,6 +136,7 @@ func (c *Client) Probe(ctx context.Context) error {
 		return err
 	}
 	c.defaultKMSKey.Store(&p.defaultKMSKey)
+	c.namesDeleteMarkers.Store(p.client.namesDeleteMarkers.Load())
 	c.storeCapabilities(found)
 	c.capabilities.Store(&found)
 	if found != allCapabilities {
@@ -358,6 +359,7 @@ func (p *prober) putOverDeleteMarker(ctx context.Context, current *model.ObjectR
 	if err := p.deleteObject(ctx, current, Condition{Unconditional: true}); err != nil {
 		return err
 	}
+	_, _ = p.client.HeadNewest(ctx, p.key) // After an error, the client learns from a later request.
 	return p.putObject(ctx, current, condition)
 }
 

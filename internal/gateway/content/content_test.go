@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,4 +207,21 @@ func TestRenamedObjectKeepsItsOwnMetadataAndTags(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "customer="+expected, tags)
 	}
+}
+
+func TestWriteWithLongHeadersAndTagsStaysWithinTheHeaderLimit(t *testing.T) {
+	service, tags := newTestService(t), url.Values{}
+	for index := range 10 {
+		tags.Set(strings.Repeat("k", 118+index), strings.Repeat("v", 256))
+	}
+	_, tagged := importObject(t, service, "tagged", 10, &bucket.Metadata{Tags: tags.Encode()})
+	_, snapshot := importObject(t, service, strings.Repeat("ü", 450), 10, nil)
+	written, err := service.Upload(t.Context(), &Upload{
+		Key: "target", Snapshot: snapshot, Replaced: tagged.Extents[0].Object,
+		UserMetadata: map[string]string{"note": strings.Repeat("n", 1700)},
+	})
+	require.NoError(t, err)
+	actual, err := service.bucket.GetTags(t.Context(), "target", written.Version)
+	require.NoError(t, err)
+	require.Equal(t, tags.Encode(), actual)
 }

@@ -6,6 +6,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -33,6 +34,9 @@ func (c *call) createEntry(ctx context.Context, request *protocol.CreateRequest)
 		}
 	}
 	command := &namespace.CreateCommand{Request: *request}
+	if request.Kind == model.KindFile || request.Kind == model.KindSymlink {
+		command.TargetCheck = c.checkTarget(ctx, engine.Target{Location: request.Location})
+	}
 	if request.RestoresDirectory && request.Kind == model.KindDirectory {
 		if err := c.updateFormerPermissions(ctx, request.FormerDirectory, &command.Request.Attributes); err != nil {
 			return nil, err

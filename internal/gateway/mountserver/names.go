@@ -9,6 +9,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -62,8 +63,15 @@ func (c *call) linkFile(ctx context.Context, request *protocol.LinkRequest) (*pr
 	if err := c.refreshPrefix(ctx, request.Location.Directory); err != nil {
 		return nil, err
 	}
+	command := &namespace.LinkCommand{Request: *request}
+	command.TargetCheck = c.checkTargetDuring(ctx, engine.Target{Location: request.Location}, func() {
+		_, err := c.getDirectory(ctx, makeOrigin(c.identity), request.File.Location.Directory)
+		if err == nil { // Otherwise the mutation reports the refusal.
+			_, finishCheck := c.Syncer.CheckRenameSource(ctx, request.File.Location)
+			finishCheck(ctx, false)
+		}
+	})
 	return c.runMutation(ctx, &mutation{
-		operation: namespace.Link.ID, command: &namespace.LinkCommand{Request: *request},
-		names: []model.Location{request.Location},
+		operation: namespace.Link.ID, command: command, names: []model.Location{request.Location},
 	})
 }

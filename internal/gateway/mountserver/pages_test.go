@@ -21,6 +21,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/load"
 	"duplexfs.dev/duplexfs/internal/gateway/mountserver"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/resolver"
 	"duplexfs.dev/duplexfs/internal/gateway/state"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -248,6 +249,8 @@ func TestRemovalReleasesOnePageAndLeasesTheNext(t *testing.T) {
 }
 
 func (*fakeSyncer) ReadRootPermissions(context.Context) (*model.Attributes, error) { return nil, nil }
+
+func (*fakeSyncer) CheckTarget(context.Context, engine.Target) *namespace.TargetCheck { return nil }
 
 func (*fakeSyncer) CheckRenameSource(context.Context, model.Location) (int64, func(context.Context, bool)) {
 	return 0, func(context.Context, bool) {}

@@ -7,6 +7,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -24,8 +25,14 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 	command := &namespace.RenameCommand{Request: *request}
 	finishCheck := func(context.Context, bool) {}
 	_, err := c.getDirectory(ctx, makeOrigin(c.identity), request.Source.Directory) // The mutation reports a refusal.
-	if err == nil && !c.awaitEarlyCheck(ctx, request.CheckID, request.Source, true) {
-		command.UncheckedTime, finishCheck = c.Syncer.CheckRenameSource(ctx, request.Source)
+	if err == nil {
+		target := engine.Target{Location: request.Target, Source: &request.Source, MayReplace: !request.NoReplace}
+		command.TargetCheck = c.checkTargetDuring(ctx, target, func() {
+			if !c.awaitEarlyCheck(ctx, request.CheckID, request.Source, true) {
+				command.UncheckedTime, finishCheck = c.Syncer.CheckRenameSource(ctx, request.Source)
+			}
+		})
+		command.RenameTime = engine.GetFutureWriteTime(c.Syncer.GetStoreTime())
 	}
 	reply, err := c.runMutation(ctx, &mutation{
 		operation: namespace.Rename.ID, command: command,

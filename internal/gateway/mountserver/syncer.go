@@ -7,6 +7,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
 // Syncer is the gateway's connection to the bucket. Its methods work for a directory on any shard,
@@ -36,6 +38,9 @@ type Syncer interface {
 	CheckRenameSource(
 		ctx context.Context, location model.Location,
 	) (uncheckedTime int64, finishCheck func(ctx context.Context, isRenamed bool))
+	// CheckTarget imports the changes of the key of target that precede the call, as far as it can in bounded time. After
+	// a failure it returns nil, and such a change leaves a conflict copy.
+	CheckTarget(ctx context.Context, target engine.Target) *namespace.TargetCheck
 	// GetStoreTime returns a time of the store's clock that has passed.
 	GetStoreTime() time.Time
 	// CheckNameLength fails with status.NameTooLong if the store refuses the key of an entry with name and kind,

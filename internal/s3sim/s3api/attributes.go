@@ -15,6 +15,7 @@ import (
 
 const (
 	maxMetadataSize  = 2048
+	maxHeaderSize    = 8 << 10
 	metadataPrefix   = "X-Amz-Meta-"
 	encryptionHeader = "X-Amz-Server-Side-Encryption"
 	standardClass    = "STANDARD"
@@ -58,8 +59,9 @@ func (x *exchange) rejectUnsupportedHeaders() error {
 // parseAttributes returns a version with the headers, tags and storage class of the request.
 func (x *exchange) parseAttributes() (*objects.Version, error) {
 	version := &objects.Version{}
-	metadataSize := 0
+	metadataSize, headerSize := 0, 0
 	for _, header := range x.request.Header {
+		headerSize += len(header.Name) + len(header.Value)
 		switch name, value := header.Name, header.Value; {
 		case strings.HasPrefix(name, metadataPrefix):
 			version.Headers = append(version.Headers, objects.Pair{Key: strings.ToLower(name), Value: value})
@@ -71,6 +73,10 @@ func (x *exchange) parseAttributes() (*objects.Version, error) {
 		case slices.Contains(contentHeaders, name) || slices.Contains(placementHeaders, name):
 			version.Headers = append(version.Headers, objects.Pair{Key: name, Value: value})
 		}
+	}
+	if headerSize > maxHeaderSize {
+		return nil, s3error.RequestHeaderSectionTooLarge.Errorf("The headers have %d bytes, expected at most %d.",
+			headerSize, maxHeaderSize)
 	}
 	if metadataSize > maxMetadataSize {
 		return nil, s3error.MetadataTooLarge.Errorf("The user metadata has %d bytes, expected at most %d.", metadataSize,

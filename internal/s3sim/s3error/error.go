@@ -50,6 +50,7 @@ const (
 	NoSuchVersion                     Code = "NoSuchVersion"
 	NotImplemented                    Code = "NotImplemented"
 	PreconditionFailed                Code = "PreconditionFailed"
+	RequestHeaderSectionTooLarge      Code = "RequestHeaderSectionTooLarge"
 	RequestTimeTooSkewed              Code = "RequestTimeTooSkewed"
 	RequestTimeout                    Code = "RequestTimeout"
 	SignatureDoesNotMatch             Code = "SignatureDoesNotMatch"

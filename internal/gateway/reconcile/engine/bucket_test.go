@@ -141,6 +141,20 @@ func (b *modelBucket) Head(_ context.Context, key string, id model.VersionID) (o
 	return object, err
 }
 
+func (b *modelBucket) HeadNewest(_ context.Context, key string) (newest bucket.NewestVersion, err error) {
+	err = b.serveRequest("HEAD", func() error {
+		newest.IsIDKnown = true
+		if history := b.histories[key]; len(history) > 0 {
+			newest.ID = history[0].Version.Version
+		}
+		if version := b.findVersion(key, ""); version != nil {
+			newest.Object = new(version.Object)
+		}
+		return nil
+	})
+	return newest, err
+}
+
 func (*modelBucket) ConfirmObject(context.Context, *bucket.Object) error { return nil }
 
 // ReadRange returns a hash of the ETag, which stands for the bytes.

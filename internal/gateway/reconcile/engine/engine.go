@@ -22,6 +22,7 @@ import (
 // Store is the bucket. Its methods and errors are those of bucket.Client and content.Service.
 type Store interface {
 	Head(ctx context.Context, key string, version model.VersionID) (*bucket.Object, error)
+	HeadNewest(ctx context.Context, key string) (bucket.NewestVersion, error)
 	ConfirmObject(ctx context.Context, object *bucket.Object) error
 	ReadRange(ctx context.Context, source *model.ObjectRef, offset uint64, destination []byte) error
 	ScanHistory(ctx context.Context, key string, visit func(*bucket.Version) bool) error
@@ -100,6 +101,8 @@ type Engine struct {
 	// RecordHandled, if not nil, receives the versions of key whose events have had their effect, whether or not they
 	// have arrived.
 	RecordHandled func(key string, versions ...model.VersionID)
+	// ComparedDirectories may be nil.
+	ComparedDirectories *ComparedDirectories
 	// UsedNames may be nil.
 	UsedNames UsedNames
 

@@ -100,6 +100,9 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		} else if err == nil && current != nil && !hints.confirmsObject(current) {
 			err = e.confirmObject(ctx, &state, current)
 		}
+		if err == nil && !isChanged && current == nil {
+			err = e.auditDeleteMarkers(ctx, state, hints.Markers)
+		}
 		switch {
 		case err != nil:
 		case isChanged:
@@ -121,6 +124,12 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 			return err
 		}
 		e.confirmCheckingImport(usedName, current)
+		if !isChanged && current != nil {
+			err = e.auditDeleteMarkers(ctx, state, hints.Markers)
+		}
+		if err != nil {
+			return err
+		}
 		err = e.auditVersions(ctx, state, hints.Created, getVersionID(current))
 		if err == nil {
 			e.recordHandledVersions(key, &hints, current)

@@ -105,17 +105,9 @@ func (e *Engine) checkFile(ctx context.Context, key string, entry *bucketsync.En
 		}
 		return e.setMetadata(ctx, []bucketsync.EntrySummary{*entry}, []*bucket.Object{current})
 	}
-	reply, err := e.getRecord(ctx, key)
+	isKnown, err := e.isKnownVersion(ctx, key, current)
 	if err != nil {
 		return err
-	}
-	isKnown := isVersion(current, reply.Record.Base.MakeRef(key))
-	if intent := reply.Record.Intent; !isKnown && intent != nil && intent.IsDelete() {
-		isKnown = current == nil
-	} else if !isKnown && intent != nil && current != nil && current.Refusal == nil {
-		if isKnown, err = e.isWriteOfIntent(ctx, current, intent); err != nil {
-			return err
-		}
 	}
 	if !isKnown {
 		if err := e.ImportKeys(ctx, []KeyHints{forceKey(key)}); err != nil || !entry.NeedsMetadata {
@@ -124,6 +116,25 @@ func (e *Engine) checkFile(ctx context.Context, key string, entry *bucketsync.En
 		return e.fillEntry(ctx, entry.Location)
 	}
 	return e.fillMetadata(ctx, []bucketsync.EntrySummary{*entry})
+}
+
+// isKnownVersion reports whether current, which is nil for an absent key, is the base of key or the result of its
+// intent.
+func (e *Engine) isKnownVersion(ctx context.Context, key string, current *bucket.Object) (bool, error) {
+	reply, err := e.getRecord(ctx, key)
+	if err != nil {
+		return false, err
+	}
+	switch intent := reply.Record.Intent; {
+	case isVersion(current, reply.Record.Base.MakeRef(key)):
+		return true, nil
+	case intent == nil:
+	case intent.IsDelete():
+		return current == nil, nil
+	case current != nil && current.Refusal == nil:
+		return e.isWriteOfIntent(ctx, current, intent)
+	}
+	return false, nil
 }
 
 // probeSubdirectory creates the subdirectory of parent with prefix, if the bucket has keys for it.

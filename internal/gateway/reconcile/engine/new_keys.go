@@ -113,6 +113,8 @@ func (e *Engine) findInheritance(ctx context.Context, prefix string) (model.Inod
 
 // ImportNewKeys returns once keys have their entries. It removes those from keys that have ceased to be new.
 func (e *Engine) ImportNewKeys(ctx context.Context, shard statemachine.ShardID, keys *NewKeys) error {
+	finishCommit := e.ComparedDirectories.excludeKeys(shard, keys)
+	defer finishCommit()
 	if len(keys.Indexes) == 0 {
 		return nil
 	}

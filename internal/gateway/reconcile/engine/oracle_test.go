@@ -235,7 +235,8 @@ func (o *oracle) omitLockedLosers(shard statemachine.ShardID, existing, previous
 
 // observeCommand calls apply and, if id is a file operation, records the tokens that it replaced.
 func (o *oracle) observeCommand(shard statemachine.ShardID, id statemachine.OperationID, apply func()) {
-	if handler, _ := registry.GetHandler(id); id < firstFileOperation || handler.Apply == nil {
+	isObjectDelete := id == bucketsync.DropMovedFile.ID || id == bucketsync.DropDeletedFile.ID
+	if handler, _ := registry.GetHandler(id); id < firstFileOperation || handler.Apply == nil || isObjectDelete {
 		apply()
 		return
 	}

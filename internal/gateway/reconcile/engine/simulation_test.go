@@ -49,6 +49,8 @@ type scenario struct {
 	expectsMarks bool
 	// expectsDefaultOwner means that program creates no key.
 	expectsDefaultOwner bool
+	// checkResult, if not nil, examines the mount after its convergence.
+	checkResult func(w *world, tree map[string]string)
 	settings
 }
 
@@ -67,6 +69,9 @@ func checkScenario(s scenario, newChooser func() chooser) error {
 		w.checkConvergence()
 		if s.hasPermissions && w.violation == nil {
 			w.permissions.checkDirectories(s.expectsMarks)
+		}
+		if s.checkResult != nil && w.violation == nil {
+			s.checkResult(w, w.readMount())
 		}
 		if s.expectsDefaultOwner && w.violation == nil {
 			w.permissions.checkOwners()

@@ -193,7 +193,8 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 		request := protocol.LinkRequest{File: model.FileRef{Location: location, Inode: inode}}
 		if request.Location, _, err = m.lookupPath(targetPath); err == nil {
 			request.ID, m.oracle.hasRename = m.newID(), true
-			_, err = runMutation(m, namespace.Link, namespace.LinkCommand{Request: request})
+			check := m.checkTarget(engine.Target{Location: request.Location})
+			_, err = runMutation(m, namespace.Link, namespace.LinkCommand{Request: request, TargetCheck: check})
 		}
 	case verb == "rename":
 		request := protocol.RenameRequest{Source: location}
@@ -207,7 +208,7 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 			isSourceImported := m.findImportBefore(location, startTime) != 0
 			var reply *protocol.FileReply
 			m.oracle.renamedToken = m.bucket.readToken(file.Extents)
-			reply, err = runMutation(m, namespace.Rename, namespace.RenameCommand{Request: request})
+			reply, err = m.renameEntry(request)
 			// An import can have replaced the source since its lookup.
 			if err == nil && reply.Outcome == protocol.OutcomeApplied && path != targetPath &&
 				reply.Snapshot.Stat.Inode == inode && reply.Snapshot.Stat.Revision == file.Stat.Revision {
@@ -280,7 +281,8 @@ func (m mount) saveFile(location model.Location, base *model.Snapshot, unlock *m
 		if m.hasPermissions {
 			request.Attributes = publicDefaults.File
 		}
-		created, err := runMutation(m, namespace.Create, namespace.CreateCommand{Request: request})
+		check := m.checkTarget(engine.Target{Location: location})
+		created, err := runMutation(m, namespace.Create, namespace.CreateCommand{Request: request, TargetCheck: check})
 		if err != nil {
 			return err
 		}

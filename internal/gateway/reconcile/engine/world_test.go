@@ -142,6 +142,10 @@ type settings struct {
 	hasPermissions bool
 	// failingKey, if not empty, refuses the gateway's writes for failureDuration.
 	failingKey string
+	// checksNames makes creates, links and renames check the bucket first, as if no check timed out.
+	checksNames bool
+	// hasSequentialUsers makes an object client wait for the running file operation.
+	hasSequentialUsers bool
 }
 
 func newWorld(settings settings) *world {
@@ -433,7 +437,7 @@ func (w *world) listActions() (actions []func()) {
 			actions = append(actions, func() { w.resumeActor(a) })
 		}
 	}
-	canStartUser := len(w.program) > 0 && (!isUserRunning || w.program[0].isObjectSide())
+	canStartUser := len(w.program) > 0 && (!isUserRunning || w.program[0].isObjectSide() && !w.hasSequentialUsers)
 	if canStartUser && w.usersFirst && !isUserRunning {
 		actions, canStartUser = append(actions, w.startNextOperation), false
 	}

@@ -111,6 +111,9 @@ func verifyEntry(txn *statemachine.Txn, entry *namespace.Entry, metadata *namesp
 	if metadata.IsFirstVersion {
 		entry.Sync.HasUnreadPredecessor = false
 	} else {
+		if txn.ClusterVersion >= 5 {
+			namespace.LoadParent(txn, entry).ApplyPendingMove(entry)
+		}
 		entry.Verify(metadata)
 		if txn.ClusterVersion >= 5 { // The key is new in a listed directory, so no earlier cluster has exported it.
 			entry.Writer = min(entry.Writer, keytable.WriterUnknown)

@@ -83,6 +83,8 @@ type EntrySync struct {
 	DeliveryTime int64
 	// FormerPermissions are those that programs have changed in the entry of a directory, oldest first.
 	FormerPermissions []FormerPermissions
+	// TargetCheck is that of the call that gave the inode its key, or nil.
+	TargetCheck *TargetCheck
 }
 
 // PermissionChange selects the permissions that file programs have set, the last one at Time.
@@ -109,6 +111,10 @@ type DirectoryMove struct {
 	Stamp Stamp
 	// HasUnreportedReads is that of the protocol.RenameRequest.
 	HasUnreportedReads bool
+	// RenameTime, if not 0, exceeds the time of each delete marker that preceded the rename.
+	RenameTime int64
+	// MinTargetTime, if not 0, is the TargetCheck.MinTime of each new key.
+	MinTargetTime int64
 }
 
 // FormerFile is what a name keeps of the file that a program has unlinked or renamed away.

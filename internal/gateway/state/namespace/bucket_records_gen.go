@@ -107,14 +107,16 @@ func (z *DirectoryList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectoryMove) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Stamp.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stamp")
 		return
 	}
 	o = msgp.AppendBool(o, z.HasUnreportedReads)
+	o = msgp.AppendInt64(o, z.RenameTime)
+	o = msgp.AppendInt64(o, z.MinTargetTime)
 	return
 }
 
@@ -143,6 +145,22 @@ func (z *DirectoryMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RenameTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RenameTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MinTargetTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinTargetTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -157,7 +175,7 @@ func (z *DirectoryMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirectoryMove) Msgsize() (s int) {
-	s = 1 + z.Stamp.Msgsize() + msgp.BoolSize
+	s = 1 + z.Stamp.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -324,14 +342,11 @@ func (z *DirectorySync) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Move == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Move.Stamp.MarshalMsg(o)
+		o, err = z.Move.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Move", "Stamp")
+			err = msgp.WrapError(err, "Move")
 			return
 		}
-		o = msgp.AppendBool(o, z.Move.HasUnreportedReads)
 	}
 	o = msgp.AppendBool(o, z.IsMovePending)
 	o = msgp.AppendString(o, z.FormerPrefix)
@@ -500,36 +515,10 @@ func (z *DirectorySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Move == nil {
 				z.Move = new(DirectoryMove)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Move.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Move")
 				return
-			}
-			for zb0006 > 0 {
-				bts, err = z.Move.Stamp.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Move", "Stamp")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.Move.HasUnreportedReads, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Move", "HasUnreportedReads")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -588,7 +577,7 @@ func (z *DirectorySync) Msgsize() (s int) {
 	if z.Move == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Move.Stamp.Msgsize() + msgp.BoolSize
+		s += z.Move.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.FormerPrefix) + msgp.StringPrefixSize + len(z.NameBound) + msgp.BoolSize
 	return
@@ -597,8 +586,8 @@ func (z *DirectorySync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 29
-	o = append(o, 0xdc, 0x0, 0x1d)
+	// array header, size 30
+	o = append(o, 0xdc, 0x0, 0x1e)
 	o = msgp.AppendString(o, z.Host)
 	if z.Source == nil {
 		o = msgp.AppendNil(o)
@@ -649,14 +638,11 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Move == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Move.Stamp.MarshalMsg(o)
+		o, err = z.Move.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Move", "Stamp")
+			err = msgp.WrapError(err, "Move")
 			return
 		}
-		o = msgp.AppendBool(o, z.Move.HasUnreportedReads)
 	}
 	if z.UncheckedRename == nil {
 		o = msgp.AppendNil(o)
@@ -737,6 +723,15 @@ func (z *EntrySync) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.FormerPermissions[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "FormerPermissions", za0003)
+			return
+		}
+	}
+	if z.TargetCheck == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.TargetCheck.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TargetCheck")
 			return
 		}
 	}
@@ -930,36 +925,10 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Move == nil {
 				z.Move = new(DirectoryMove)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Move.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Move")
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Move.Stamp.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Move", "Stamp")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Move.HasUnreportedReads, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Move", "HasUnreportedReads")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -975,19 +944,19 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.UncheckedRename == nil {
 				z.UncheckedRename = new(UncheckedPrefix)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "UncheckedRename")
 				return
 			}
-			for zb0004 > 0 {
+			for zb0003 > 0 {
 				z.UncheckedRename.Prefix, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "UncheckedRename", "Prefix")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				z.UncheckedRename.RenameTime, bts, err = msgp.ReadInt64Bytes(bts)
@@ -995,10 +964,10 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "UncheckedRename", "RenameTime")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1029,16 +998,16 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Fallbacks")
 			return
 		}
-		if cap(z.Fallbacks) >= int(zb0005) {
-			z.Fallbacks = (z.Fallbacks)[:zb0005]
+		if cap(z.Fallbacks) >= int(zb0004) {
+			z.Fallbacks = (z.Fallbacks)[:zb0004]
 		} else {
-			z.Fallbacks = make([]model.ObjectRef, zb0005)
+			z.Fallbacks = make([]model.ObjectRef, zb0004)
 		}
 		for za0001 := range z.Fallbacks {
 			bts, err = z.Fallbacks[za0001].UnmarshalMsg(bts)
@@ -1068,19 +1037,19 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.OriginalBase == nil {
 				z.OriginalBase = new(OriginalBase)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OriginalBase")
 				return
 			}
-			for zb0006 > 0 {
+			for zb0005 > 0 {
 				z.OriginalBase.Size, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "OriginalBase", "Size")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				z.OriginalBase.IsReplaced, bts, err = msgp.ReadBoolBytes(bts)
@@ -1088,10 +1057,10 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "OriginalBase", "IsReplaced")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1103,31 +1072,31 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "FormerPaths")
 			return
 		}
-		if cap(z.FormerPaths) >= int(zb0007) {
-			z.FormerPaths = (z.FormerPaths)[:zb0007]
+		if cap(z.FormerPaths) >= int(zb0006) {
+			z.FormerPaths = (z.FormerPaths)[:zb0006]
 		} else {
-			z.FormerPaths = make([]FormerPath, zb0007)
+			z.FormerPaths = make([]FormerPath, zb0006)
 		}
 		for za0002 := range z.FormerPaths {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FormerPaths", za0002)
 				return
 			}
-			for zb0008 > 0 {
+			for zb0007 > 0 {
 				z.FormerPaths[za0002].KeyHash, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FormerPaths", za0002, "KeyHash")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
 				bts, err = z.FormerPaths[za0002].Stamp.UnmarshalMsg(bts)
@@ -1135,10 +1104,10 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "FormerPaths", za0002, "Stamp")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				for ; zb0008 > 0; zb0008-- {
+				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1160,23 +1129,23 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.PermissionChange == nil {
 				z.PermissionChange = new(PermissionChange)
 			}
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PermissionChange")
 				return
 			}
-			for zb0009 > 0 {
+			for zb0008 > 0 {
 				{
-					var zb0010 uint8
-					zb0010, bts, err = msgp.ReadUint8Bytes(bts)
+					var zb0009 uint8
+					zb0009, bts, err = msgp.ReadUint8Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "PermissionChange", "Mask")
 						return
 					}
-					z.PermissionChange.Mask = protocol.AttributeMask(zb0010)
+					z.PermissionChange.Mask = protocol.AttributeMask(zb0009)
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.PermissionChange.Time, bts, err = msgp.ReadInt64Bytes(bts)
@@ -1184,10 +1153,10 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "PermissionChange", "Time")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0009 > 0; zb0009-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1261,21 +1230,40 @@ func (z *EntrySync) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "FormerPermissions")
 			return
 		}
-		if cap(z.FormerPermissions) >= int(zb0011) {
-			z.FormerPermissions = (z.FormerPermissions)[:zb0011]
+		if cap(z.FormerPermissions) >= int(zb0010) {
+			z.FormerPermissions = (z.FormerPermissions)[:zb0010]
 		} else {
-			z.FormerPermissions = make([]FormerPermissions, zb0011)
+			z.FormerPermissions = make([]FormerPermissions, zb0010)
 		}
 		for za0003 := range z.FormerPermissions {
 			bts, err = z.FormerPermissions[za0003].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FormerPermissions", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.TargetCheck = nil
+		} else {
+			if z.TargetCheck == nil {
+				z.TargetCheck = new(TargetCheck)
+			}
+			bts, err = z.TargetCheck.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TargetCheck")
 				return
 			}
 		}
@@ -1324,7 +1312,7 @@ func (z *EntrySync) Msgsize() (s int) {
 	if z.Move == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Move.Stamp.Msgsize() + msgp.BoolSize
+		s += z.Move.Msgsize()
 	}
 	if z.UncheckedRename == nil {
 		s += msgp.NilSize
@@ -1369,6 +1357,11 @@ func (z *EntrySync) Msgsize() (s int) {
 	s += msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0003 := range z.FormerPermissions {
 		s += z.FormerPermissions[za0003].Msgsize()
+	}
+	if z.TargetCheck == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.TargetCheck.Msgsize()
 	}
 	return
 }
@@ -2359,26 +2352,20 @@ func (z *PrefixUpdate) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.OwnMove == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.OwnMove.Stamp.MarshalMsg(o)
+		o, err = z.OwnMove.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "OwnMove", "Stamp")
+			err = msgp.WrapError(err, "OwnMove")
 			return
 		}
-		o = msgp.AppendBool(o, z.OwnMove.HasUnreportedReads)
 	}
 	if z.ParentMove == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.ParentMove.Stamp.MarshalMsg(o)
+		o, err = z.ParentMove.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "ParentMove", "Stamp")
+			err = msgp.WrapError(err, "ParentMove")
 			return
 		}
-		o = msgp.AppendBool(o, z.ParentMove.HasUnreportedReads)
 	}
 	return
 }
@@ -2499,36 +2486,10 @@ func (z *PrefixUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.OwnMove == nil {
 				z.OwnMove = new(DirectoryMove)
 			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.OwnMove.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OwnMove")
 				return
-			}
-			for zb0005 > 0 {
-				bts, err = z.OwnMove.Stamp.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "OwnMove", "Stamp")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.OwnMove.HasUnreportedReads, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "OwnMove", "HasUnreportedReads")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2544,36 +2505,10 @@ func (z *PrefixUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.ParentMove == nil {
 				z.ParentMove = new(DirectoryMove)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.ParentMove.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ParentMove")
 				return
-			}
-			for zb0006 > 0 {
-				bts, err = z.ParentMove.Stamp.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ParentMove", "Stamp")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.ParentMove.HasUnreportedReads, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ParentMove", "HasUnreportedReads")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2600,12 +2535,12 @@ func (z *PrefixUpdate) Msgsize() (s int) {
 	if z.OwnMove == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.OwnMove.Stamp.Msgsize() + msgp.BoolSize
+		s += z.OwnMove.Msgsize()
 	}
 	if z.ParentMove == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.ParentMove.Stamp.Msgsize() + msgp.BoolSize
+		s += z.ParentMove.Msgsize()
 	}
 	return
 }

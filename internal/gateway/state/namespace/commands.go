@@ -42,6 +42,8 @@ type Origin struct {
 type CreateCommand struct {
 	Origin  Origin
 	Request protocol.CreateRequest
+	// TargetCheck is nil if the key was not checked.
+	TargetCheck *TargetCheck
 }
 
 // SaveCommand is the request of Save.
@@ -70,6 +72,9 @@ type RenameCommand struct {
 	Request protocol.RenameRequest
 	// UncheckedTime is an UncheckedPrefix.RenameTime if the check of the source for deletes has failed, and otherwise 0.
 	UncheckedTime int64
+	// TargetCheck is nil if the new key or prefix was not checked. RenameTime is that of DirectoryMove.
+	TargetCheck *TargetCheck
+	RenameTime  int64
 }
 
 // LockCommand is the request of SetLock, AwaitLock and TestLock.

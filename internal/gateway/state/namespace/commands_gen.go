@@ -168,8 +168,8 @@ func (z *ConflictList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Origin")
@@ -179,6 +179,15 @@ func (z *CreateCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
 		return
+	}
+	if z.TargetCheck == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.TargetCheck.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TargetCheck")
+			return
+		}
 	}
 	return
 }
@@ -208,6 +217,25 @@ func (z *CreateCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.TargetCheck = nil
+		} else {
+			if z.TargetCheck == nil {
+				z.TargetCheck = new(TargetCheck)
+			}
+			bts, err = z.TargetCheck.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TargetCheck")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -223,6 +251,11 @@ func (z *CreateCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CreateCommand) Msgsize() (s int) {
 	s = 1 + z.Origin.Msgsize() + z.Request.Msgsize()
+	if z.TargetCheck == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.TargetCheck.Msgsize()
+	}
 	return
 }
 
@@ -887,19 +920,11 @@ func (z *PendingRename) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
 	o = append(o, 0x96)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Command.Origin.MarshalMsg(o)
+	o, err = z.Command.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Command", "Origin")
+		err = msgp.WrapError(err, "Command")
 		return
 	}
-	o, err = z.Command.Request.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Command", "Request")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Command.UncheckedTime)
 	o, err = z.Entry.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Entry")
@@ -941,44 +966,10 @@ func (z *PendingRename) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Command.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Command")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Command.Origin.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Command", "Origin")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Command.Request.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Command", "Request")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Command.UncheckedTime, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Command", "UncheckedTime")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1059,7 +1050,7 @@ func (z *PendingRename) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PendingRename) Msgsize() (s int) {
-	s = 1 + 1 + z.Command.Origin.Msgsize() + z.Command.Request.Msgsize() + msgp.Int64Size + z.Entry.Msgsize()
+	s = 1 + z.Command.Msgsize() + z.Entry.Msgsize()
 	if z.Locks == nil {
 		s += msgp.NilSize
 	} else {
@@ -1338,8 +1329,8 @@ func (z *RemoveCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenameCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Origin")
@@ -1351,6 +1342,16 @@ func (z *RenameCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.UncheckedTime)
+	if z.TargetCheck == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.TargetCheck.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TargetCheck")
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.RenameTime)
 	return
 }
 
@@ -1387,6 +1388,33 @@ func (z *RenameCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.TargetCheck = nil
+		} else {
+			if z.TargetCheck == nil {
+				z.TargetCheck = new(TargetCheck)
+			}
+			bts, err = z.TargetCheck.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TargetCheck")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RenameTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RenameTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1402,6 +1430,12 @@ func (z *RenameCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameCommand) Msgsize() (s int) {
 	s = 1 + z.Origin.Msgsize() + z.Request.Msgsize() + msgp.Int64Size
+	if z.TargetCheck == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.TargetCheck.Msgsize()
+	}
+	s += msgp.Int64Size
 	return
 }
 

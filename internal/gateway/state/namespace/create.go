@@ -43,6 +43,7 @@ func createEntry(txn *statemachine.Txn, command *CreateCommand) (*Result, error)
 	if existing != nil {
 		replaceHiddenEntry(txn, existing, entry)
 	}
+	entry.recordTargetCheck(txn, command.TargetCheck)
 	inheritObjectMetadata(txn, entry, Author{command.Origin.Host, request.User})
 	CommitChange(txn, directory, entry, Author{command.Origin.Host, request.User})
 	TouchDirectory(txn, directory, entry)

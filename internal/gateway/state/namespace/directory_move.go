@@ -20,8 +20,14 @@ const maxFormerPathCount = 4
 // recordDirectoryMove runs on the copy of a directory's entry that command takes from parent.
 func (e *Entry) recordDirectoryMove(txn *statemachine.Txn, parent *Directory, command *RenameCommand) {
 	move := &DirectoryMove{Stamp: *makeStamp(txn), HasUnreportedReads: command.Request.HasUnreportedReads}
+	if txn.ClusterVersion >= 5 {
+		move.RenameTime = command.RenameTime
+		if command.TargetCheck != nil {
+			move.MinTargetTime = command.TargetCheck.MinTime
+		}
+	}
 	if parent.Sync.IsMovePending {
-		move.Stamp = parent.Sync.Move.Stamp
+		move.Stamp, move.RenameTime = parent.Sync.Move.Stamp, cmp.Or(parent.Sync.Move.RenameTime, move.RenameTime)
 	}
 	e.Sync.Move = move
 }
@@ -38,6 +44,7 @@ func (d *Directory) StartMove(update *PrefixUpdate) {
 	if d.Sync.IsMovePending { // Some files still lack the earlier move.
 		move = &DirectoryMove{
 			Stamp: d.Sync.Move.Stamp, HasUnreportedReads: move.HasUnreportedReads || d.Sync.Move.HasUnreportedReads,
+			RenameTime: cmp.Or(d.Sync.Move.RenameTime, move.RenameTime), MinTargetTime: move.MinTargetTime,
 		}
 	} else {
 		d.Sync.FormerPrefix = d.Prefix
@@ -63,7 +70,7 @@ func (d *Directory) ApplyPendingMove(entry *Entry) (isChanged bool) {
 	if d.Sync.Move.HasUnreportedReads {
 		entry.Sync.PathImportIndex, isChanged = new(uint64(0)), true
 	}
-	return isChanged
+	return entry.applyMoveChecks(d.Sync.Move, d.GetKey(entry.location.Name, model.KindFile)) || isChanged
 }
 
 // ApplyFormerPath runs before e is ordered against the last object write of key. If e returns to a key that it

@@ -27,6 +27,8 @@ var Link = statemachine.NewCommand[LinkCommand, Result](482, "namespace.link")
 type LinkCommand struct {
 	Origin  Origin
 	Request protocol.LinkRequest
+	// TargetCheck is nil if the new key was not checked.
+	TargetCheck *TargetCheck
 }
 
 func (c *LinkCommand) GetHeader() (*Origin, model.RequestID, *model.Location) {
@@ -91,6 +93,7 @@ func linkFile(txn *statemachine.Txn, command *LinkCommand) (*Result, error) {
 	added.Sync.FormerPaths = source.Sync.FormerPaths
 	added.inheritUncheckedRename(directory, source)
 	added.ApplyFormerPath(directory.GetKey(request.Location.Name, model.KindFile))
+	added.recordTargetCheck(txn, command.TargetCheck)
 	settleLinkRace(txn, directory, added, request.LastRead)
 	onEntryArrived(txn, directory, added, Author{command.Origin.Host, request.User})
 	PutEntry(txn, added)

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *LinkCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Origin")
@@ -20,6 +20,15 @@ func (z *LinkCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
 		return
+	}
+	if z.TargetCheck == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.TargetCheck.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TargetCheck")
+			return
+		}
 	}
 	return
 }
@@ -49,6 +58,25 @@ func (z *LinkCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.TargetCheck = nil
+		} else {
+			if z.TargetCheck == nil {
+				z.TargetCheck = new(TargetCheck)
+			}
+			bts, err = z.TargetCheck.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TargetCheck")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -64,5 +92,10 @@ func (z *LinkCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LinkCommand) Msgsize() (s int) {
 	s = 1 + z.Origin.Msgsize() + z.Request.Msgsize()
+	if z.TargetCheck == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.TargetCheck.Msgsize()
+	}
 	return
 }

@@ -156,6 +156,9 @@ type Stamp struct {
 	MaxAge time.Duration
 	// OriginalInode is the Inode at the import, if a rename that lost has changed that since. Otherwise it is 0.
 	OriginalInode model.InodeID
+	// MinAge is the Age of an import into a listed directory. It only orders the write against a temporary file, so a
+	// wrong clock can turn a conflict copy into a retained one, but cannot end the race window.
+	MinAge time.Duration
 }
 
 // WrittenRange is a range that a lock holder's save changed.

@@ -2219,8 +2219,8 @@ func (z *RemovedTail) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stamp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendInt64(o, z.Time)
@@ -2241,6 +2241,7 @@ func (z *Stamp) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "OriginalInode")
 		return
 	}
+	o = msgp.AppendDuration(o, z.MinAge)
 	return
 }
 
@@ -2357,6 +2358,14 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MinAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2371,7 +2380,7 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stamp) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize + z.Inode.Msgsize() + msgp.Uint32Size + msgp.DurationSize + z.OriginalInode.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize + z.Inode.Msgsize() + msgp.Uint32Size + msgp.DurationSize + z.OriginalInode.Msgsize() + msgp.DurationSize
 	return
 }
 

@@ -142,6 +142,7 @@ func storeRenamedEntry(txn *statemachine.Txn, directory *Directory, rename *Pend
 	entry := &rename.Entry
 	entry.location, entry.entryIndexes = rename.Command.Request.Target, entryIndexes{}
 	entry.RenameCount++
+	entry.recordTargetCheck(txn, rename.Command.TargetCheck)
 	rename.TargetPrefix = directory.Prefix
 	entry.Stat.ChangeTime = txn.Time
 	onEntryArrived(txn, directory, entry, Author{rename.Command.Origin.Host, rename.Command.Request.User})

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"slices"
+	"strings"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -149,8 +150,20 @@ func retainRemovedSave(txn *statemachine.Txn, command *SaveCommand) (*Result, er
 	if request.LacksDirectory {
 		source.RestrictToWriter()
 	}
-	retainContent(txn, directory, name, source, CauseFileRemoval)
+	retainContent(txn, describeFormerDirectory(txn, directory, request), name, source, CauseFileRemoval)
 	return newResult(protocol.OutcomeUnlinked, nil), nil
+}
+
+// describeFormerDirectory returns root, the directory of request, with the prefix that the file last had below it.
+func describeFormerDirectory(txn *statemachine.Txn, root *Directory, request *protocol.SaveRequest) *Directory {
+	former := *root
+	former.Prefix += keymap.DecodePrefix(request.FormerDirectories)
+	isValid := len(former.Prefix) < root.KeyLimit && !strings.HasPrefix(former.Prefix, keymap.ReservedPrefix) &&
+		!slices.ContainsFunc(request.FormerDirectories, func(name string) bool { return !keymap.IsCanonical(name) })
+	if !request.LacksDirectory || !isValid || txn.ClusterVersion < 5 {
+		return root
+	}
+	return &former
 }
 
 // restrictToAgreedOwner removes from stored the rights of an owner or group that the host does not report. Either can

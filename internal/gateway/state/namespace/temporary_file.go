@@ -47,6 +47,7 @@ func orderSource(
 		return writePrecedesSource, nil
 	}
 	creation := WritePair{Object: write.Stamp, File: *source.Began}
+	creation.Object.Age = max(write.Stamp.Age, write.Stamp.MinAge)
 	isWriteOlder, isKnown := creation.OrderLogically()
 	if !isKnown {
 		isWriteOlder, isKnown = findAnswer(rename, creation)
@@ -133,6 +134,9 @@ func (e *Entry) StampImportDelay(txn *statemachine.Txn, request *keytable.Import
 	e.Imported.MaxAge = maxUploadDuration
 	if request.StoreTime != 0 { // That errs on the early side, by up to the resolution.
 		e.Imported.MaxAge = max(0, time.Duration(request.StoreTime-request.WriteTime)+WriteTimeResolution)
+	}
+	if request.StoreTime != 0 && txn.ClusterVersion >= 5 {
+		e.Imported.MinAge = measureObjectAge(txn, request)
 	}
 }
 

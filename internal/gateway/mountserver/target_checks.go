@@ -1,0 +1,29 @@
+package mountserver
+
+import (
+	"context"
+	"sync"
+
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+// checkTarget is Syncer.CheckTarget, but sends no request for a host that may not change the directory.
+func (c *call) checkTarget(ctx context.Context, target engine.Target) *namespace.TargetCheck {
+	_, err := c.getDirectory(ctx, makeOrigin(c.identity), target.Location.Directory)
+	if err != nil || checkWritable(c.identity) != nil { // The mutation reports a refusal.
+		return nil
+	}
+	return c.Syncer.CheckTarget(ctx, target)
+}
+
+// checkTargetDuring runs checkTarget and checkSource at once, so that their requests to the bucket overlap.
+func (c *call) checkTargetDuring(
+	ctx context.Context, target engine.Target, checkSource func(),
+) (check *namespace.TargetCheck) {
+	var group sync.WaitGroup
+	group.Go(func() { check = c.checkTarget(ctx, target) })
+	checkSource()
+	group.Wait()
+	return check
+}

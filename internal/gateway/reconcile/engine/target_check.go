@@ -1,0 +1,187 @@
+package engine
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
+	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+)
+
+// A create, a link and a rename start from the bucket's current state of their new key, with one request. So a change
+// that has returned earlier is no race, however late its event is. See journal/bugs/create-ignored-earlier-put.md.
+
+// Target is a name that a call is about to give to a file or a directory.
+type Target struct {
+	Location model.Location
+	// Source is the entry that a rename moves, or nil. MayReplace means that it replaces an existing file.
+	Source     *model.Location
+	MayReplace bool
+}
+
+// CheckTarget imports the changes of the key of target that precede the call. It returns nil if that name has no key.
+func (e *Engine) CheckTarget(ctx context.Context, target Target) (*namespace.TargetCheck, error) {
+	directory, err := e.GetCurrentDirectory(ctx, target.Location.Directory)
+	if err != nil {
+		return nil, err
+	}
+	key := directory.GetKey(target.Location.Name, model.KindFile)
+	if len(key) > directory.KeyLimit || IsReserved(key) || !keymap.IsCanonical(target.Location.Name) {
+		return nil, nil
+	}
+	var source *bucketsync.EntrySummary
+	if target.Source != nil {
+		source, err = e.GetSummary(ctx, *target.Source)
+		if source == nil {
+			return nil, err
+		}
+		if source.Stat.Kind == model.KindDirectory {
+			return e.checkTargetPrefix(ctx, directory.GetKey(target.Location.Name, model.KindDirectory))
+		}
+	}
+	newest, err := e.Store.HeadNewest(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	check := &namespace.TargetCheck{KeyHash: xxhash.Sum64String(key)}
+	if !newest.IsIDKnown || newest.ID == bucket.NullVersion {
+		check.MinTime = GetFutureWriteTime(e.Store.GetTime())
+	} else if newest.ID != "" {
+		check.VersionHash = xxhash.Sum64String(string(newest.ID))
+	}
+	// A PUT that can be newer than the source has raced with it, and keeps the name.
+	if target.MayReplace && newest.Object != nil && !e.precedesChange(newest.Object, &source.Stat) {
+		return check, nil
+	}
+	isKnown, err := e.isKnownVersion(ctx, key, newest.Object)
+	if err == nil && !isKnown {
+		err = e.ImportKeys(ctx, []KeyHints{forceKey(key)})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return check, nil
+}
+
+// GetFutureWriteTime returns a time that exceeds that of each version which existed at storeTime, a result of
+// Store.GetTime.
+func GetFutureWriteTime(storeTime time.Time) int64 {
+	return storeTime.Truncate(namespace.WriteTimeResolution).Add(2 * namespace.WriteTimeResolution).UnixNano()
+}
+
+// precedesChange reports whether object seems older than the last change of file. It only selects which copy a race
+// leaves, so it may use the wall clock.
+func (e *Engine) precedesChange(object *bucket.Object, file *model.Stat) bool {
+	objectAge := e.Store.GetTime().Sub(object.LastModified) - namespace.WriteTimeResolution
+	return objectAge > time.Since(time.Unix(0, file.ChangeTime))
+}
+
+// checkTargetPrefix returns the check for the keys that the rename of a directory creates below prefix.
+func (e *Engine) checkTargetPrefix(ctx context.Context, prefix string) (*namespace.TargetCheck, error) {
+	page, err := e.Store.ListVersions(ctx, bucket.VersionsRequest{Prefix: prefix, Limit: probeKeyCount})
+	if err != nil {
+		return nil, err
+	}
+	check := &namespace.TargetCheck{MinTime: 1}
+	for index := range page.Versions {
+		check.MinTime = max(check.MinTime, page.Versions[index].LastModified.UnixNano()+1)
+	}
+	if page.IsTruncated {
+		check.MinTime = GetFutureWriteTime(e.Store.GetTime())
+	}
+	return check, nil
+}
+
+// auditDeleteMarkers follows the events of markers, if the key of state has its last known version. A client can have
+// written and deleted the key after a file got it, and before the first export of that file. Then the file loses, as if
+// both changes had been imported in time, and the result is errChanged.
+func (e *Engine) auditDeleteMarkers(ctx context.Context, state keyState, markers []model.VersionID) error {
+	record := &state.Record
+	isExported := record.Base.Exists()
+	// The markers of abandoned deletes are unknown too.
+	if !slices.ContainsFunc(markers, func(marker model.VersionID) bool { return !record.Knows(marker) }) ||
+		len(record.Abandoned) > 0 || isExported && (record.History == nil || record.History.Inode == 0) {
+		return nil
+	}
+	file, err := e.readCheckedFile(ctx, state.Name)
+	if file == nil || isExported && record.History.Inode != file.File.Inode {
+		return err
+	}
+	history, err := e.readHistory(ctx, state.Name, "")
+	if err != nil {
+		return err
+	}
+	write := findDeletedWrite(history, record, file.Sync.TargetCheck)
+	if write == nil {
+		return nil
+	}
+	if !isExported {
+		object, err := e.headListedObject(ctx, state.Name, write.ID)
+		if object == nil {
+			return err
+		}
+		err = e.importChange(ctx, state, object, &keytable.Import{})
+		if err != nil {
+			return err
+		}
+		return errChanged // The next attempt imports the delete.
+	}
+	if !file.Sync.RefersTo(state.Name, record.Base.ID) {
+		return errChanged // The result of the export is in transit.
+	}
+	request := &namespace.DeletedVersions{File: file.File, Objects: []model.ObjectRef{*file.Sync.Source}}
+	_, err = bucketsync.DropMovedFile.Call(ctx, e.Caller, file.File.Location.Directory.Home(), request)
+	return err
+}
+
+// readCheckedFile returns the file at the path of key, saved or not, if its TargetCheck covers it. Otherwise it returns
+// nil.
+func (e *Engine) readCheckedFile(ctx context.Context, key string) (*namespace.ExportSource, error) {
+	prefix, component := keymap.SplitKey(key)
+	directory, err := e.findDirectory(ctx, prefix)
+	if directory == 0 || component == "" {
+		return nil, err
+	}
+	entry, err := e.GetSummary(ctx, model.Location{Directory: directory, Name: keymap.EncodeFileName(component)})
+	if entry == nil {
+		return nil, err
+	}
+	file := &namespace.ExportSource{Sync: entry.Sync, Snapshot: model.Snapshot{Stat: entry.Stat}}
+	if !entry.Unsaved {
+		file, err = e.readSource(ctx, key, 0) // It applies a move that the walk has yet to store.
+	}
+	if err != nil || !file.Sync.TargetCheck.Covers(key, file.Snapshot.Stat.Revision) {
+		return nil, err
+	}
+	return file, nil
+}
+
+// findDeletedWrite returns the version that an object client has deleted after check, if record knows neither change,
+// and every version above them. Otherwise it returns nil.
+func findDeletedWrite(history []historyItem, record *keytable.Record, check *namespace.TargetCheck) *historyItem {
+	hasLaterMarker := false
+	for index := range history {
+		item := &history[index]
+		isChecked := xxhash.Sum64String(string(item.ID)) == check.VersionHash
+		last := record.LastImport
+		isKnown := record.Knows(item.ID) || last != nil && last.Version == item.ID
+		switch {
+		case item.isMarker && (isChecked || isKnown || item.writeTime.UnixNano() < check.MinTime):
+			return nil
+		case item.isMarker:
+			hasLaterMarker = true
+		case hasLaterMarker && !isKnown:
+			return item
+		case hasLaterMarker || isChecked || !isKnown:
+			return nil
+		}
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package namespace
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple TargetCheck
+
+// TargetCheck is what the bucket had at a key just before a file got that key. The condition of the file's first export
+// passes over a PUT that a client has deleted again, and only this record shows that both came later.
+type TargetCheck struct {
+	KeyHash uint64
+	// VersionHash is that of the newest version or delete marker, or 0. No older delete marker is later than the check.
+	VersionHash uint64
+	// MinTime is the least time of a later delete marker, on the store's clock in Unix nanoseconds, or 0.
+	MinTime int64
+	// Revision is the last one of the file that no later writer has made.
+	Revision model.Revision
+}
+
+// Covers reports whether c, which may be nil, applies to revision of a file that has key.
+func (c *TargetCheck) Covers(key string, revision model.Revision) bool {
+	return c != nil && c.KeyHash == xxhash.Sum64String(key) && revision <= c.Revision
+}
+
+// recordTargetCheck runs when a create, a link or a rename gives e its name. check may be nil.
+func (e *Entry) recordTargetCheck(txn *statemachine.Txn, check *TargetCheck) {
+	if txn.ClusterVersion < 5 || e.Stat.Kind == model.KindDirectory {
+		return
+	}
+	e.Sync.TargetCheck = nil
+	if check != nil {
+		e.Sync.TargetCheck = new(*check)
+		e.Sync.TargetCheck.Revision = e.getFirstSavedRevision()
+	}
+}
+
+func (e *Entry) getFirstSavedRevision() model.Revision {
+	if e.Unsaved {
+		return e.Stat.Revision + 1
+	}
+	return e.Stat.Revision
+}
+
+// applyMoveChecks gives e, which has key since move, what the checks of that rename have left open. It reports whether
+// e has changed.
+func (e *Entry) applyMoveChecks(move *DirectoryMove, key string) (isChanged bool) {
+	sync, keyHash := &e.Sync, xxhash.Sum64String(key)
+	if move.MinTargetTime != 0 && (sync.TargetCheck == nil || sync.TargetCheck.KeyHash != keyHash) &&
+		(sync.Source == nil || sync.Source.Key != key) {
+		sync.TargetCheck = &TargetCheck{KeyHash: keyHash, MinTime: move.MinTargetTime, Revision: e.getFirstSavedRevision()}
+		isChanged = true
+	}
+	// The import of a late event can commit after the rename, and its object can have been deleted long before.
+	isLate := e.IsUnverified() && (e.Imported == nil || !precedesLogically(e.Imported, &move.Stamp))
+	if isLate && move.RenameTime != 0 && sync.UncheckedRename == nil && sync.Source.Key != key {
+		sync.UncheckedRename, isChanged = &UncheckedPrefix{Prefix: sync.Source.Key, RenameTime: move.RenameTime}, true
+	}
+	return isChanged
+}

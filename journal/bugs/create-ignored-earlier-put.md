@@ -1,0 +1,24 @@
+# A create or a rename lost to a change that had returned before it
+
+- **Found by** two independent testers (models).
+- **Symptoms,** each with an event that was a second or more late:
+  - A create of a key that a PUT had just written gave an empty file, even with `O_EXCL` or `O_APPEND`. Its save became a conflict copy.
+  - A file that was renamed to a just-deleted key became a conflict copy, so the key stayed absent.
+  - A PUT and a delete after a create, a rename or a directory move had no effect: the first export passed `If-None-Match`, and the deleted key returned.
+- **Cause:** only the open of an existing file asked the bucket. Otherwise the absence of an event counted as the absence of a change.
+- **Fix:** each create, link and rename sends one HEAD for its new key, beside the check of its source, and imports what it finds. The rename of a directory sends one listing.
+  The file records the newest version or delete marker that this has seen. If an event later shows a PUT and a delete above that, the file loses as if they had arrived in time.
+  An import's stamp also has a lower bound of the PUT's age, so a PUT that is provably older than a temporary file no longer defeats it.
+- **Remaining:** the store's times have whole seconds. A PUT that came up to 2 s before a temporary file's creation, and is not imported by then, still defeats its rename. After a check has failed for 3 s, the call proceeds and an earlier change counts as a race.
+
+| Option | Result |
+|---|---|
+| Decide at the export, from the store's times | No request, but it proves nothing within 2 s, and cannot give `EEXIST` or the old bytes of an append. |
+| Send the HEAD without waiting for it | A change just after the call then looks like one before it, so a delete could lose. |
+| Overlap the HEAD with the commit of the create | It saves one commit, but a found object must undo a name that other hosts have seen. Not built. |
+| Guess the final name at the creation of a temporary file, and skip the rename's HEAD | It saves one round trip to the store, but misses a delete between the two calls. Not built. |
+| **One request in each call** | Chosen. `write`, `fsync` and `close` send none. |
+
+- **Cost:** one round trip to the store in each such call. At load 1, 10% of the 30,800 actions a second add a HEAD, which computes to $106 a day.
+- **Tests:** `TestCreateStartsFromAPutWhoseEventIsLate`, `TestRenameAndLinkStartFromADeleteWhoseEventIsLate`, `TestFileLosesOnlyToAPutAndDeleteThatFollowItsCreation`,
+  `TestSequentialCallsGiveTheResultOfTheirOrderUnderLateEvents`, `TestRandomSchedulesWithChecksOfNamesKeepPromises`.

@@ -1,0 +1,65 @@
+package sync
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
+
+// runWithStalledFeed delivers the events of action after its end.
+func runWithStalledFeed(f *e2e.Fixture, action func()) {
+	f.Hosts[0].RunScript("ls")
+	f.WaitForMeasuredFeed() // Until then, each lookup checks the bucket.
+	f.RunTool("sync", f.Directory)
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	action()
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForQueuedEvents(0)
+}
+
+func TestCreateStartsFromAPutWhoseEventIsLate(t *testing.T) {
+	f := e2e.StartMinimalCluster(t)
+	runWithStalledFeed(f, func() {
+		for _, key := range []string{"log", "claim", "rewritten", "link"} {
+			f.PutObject(key, "object;")
+		}
+		f.Hosts[0].RunScript("printf appended >> log; printf file > rewritten")
+		_, err := f.Hosts[0].Open("claim", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+		require.ErrorIs(t, err, syscall.EEXIST)
+		f.Hosts[0].RequireFailure("ln log link", "File exists")
+	})
+	f.WaitForTree(e2e.Tree{"log": "object;appended", "claim": "object;", "rewritten": "file", "link": "object;"})
+}
+
+func TestRenameAndLinkStartFromADeleteWhoseEventIsLate(t *testing.T) {
+	f := e2e.StartMinimalCluster(t)
+	f.ImportObject("batch", "first")
+	f.ImportObject("erased", "erased")
+	runWithStalledFeed(f, func() {
+		f.DeleteObject("batch")
+		f.DeleteObject("erased")
+		f.Hosts[0].RunScript("printf second > tmp; mv tmp batch")
+		f.Hosts[0].RequireFailure("ln erased link", "No such file")
+	})
+	f.WaitForTree(e2e.Tree{"batch": "second"})
+}
+
+func TestFileLosesOnlyToAPutAndDeleteThatFollowItsCreation(t *testing.T) {
+	f := e2e.StartMinimalCluster(t)
+	runWithStalledFeed(f, func() {
+		file := f.Hosts[0].StartWrite("later", os.O_WRONLY|os.O_CREATE, "file")
+		for _, key := range []string{"earlier", "later"} {
+			f.PutObject(key, "object")
+			f.DeleteObject(key)
+		}
+		require.NoError(t, file.Close())
+		f.Hosts[0].MustWriteFile("earlier", "file")
+		f.WaitForObject("earlier", "file")
+	})
+	f.WaitForTree(e2e.Tree{"earlier": "file", "later.conflict": "file"})
+}
