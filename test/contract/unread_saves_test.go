@@ -293,7 +293,7 @@ run_shell("mv log old; cp old archive"); save_bytes(b"1"); run_shell("rm old"); 
 	})
 }
 
-func TestSaveInARemovedDirectoryIsRetainedForTheRoot(t *testing.T) {
+func TestSaveInARemovedDirectoryIsRetainedPrivately(t *testing.T) {
 	f := e2e.StartMinimalCluster(t)
 	f.Hosts[0].RunScript("mkdir logs")
 	log := f.Hosts[0].StartWrite("logs/log", os.O_WRONLY|os.O_CREATE, "line")
@@ -301,7 +301,8 @@ func TestSaveInARemovedDirectoryIsRetainedForTheRoot(t *testing.T) {
 	require.NoError(t, log.Close())
 	f.WaitForTree(e2e.Tree{})
 	f.RunTool("sync", "/")
-	require.Equal(t, "600 line", f.Hosts[0].RunScript("cd ../.duplexfs-versions/log; echo $(stat -c %a *) $(cat *)"))
+	require.Equal(t, "600 line",
+		f.Hosts[0].RunScript("mkdir logs; cd logs/.duplexfs-versions/log; echo $(stat -c %a *) $(cat *)"))
 }
 
 func TestChildThatOnlyInheritsADescriptorHasNotReadThePut(t *testing.T) {

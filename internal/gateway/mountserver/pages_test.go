@@ -252,6 +252,8 @@ func (*fakeSyncer) ReadRootPermissions(context.Context) (*model.Attributes, erro
 
 func (*fakeSyncer) CheckTarget(context.Context, engine.Target) *namespace.TargetCheck { return nil }
 
+func (*fakeSyncer) GetStoreTime() time.Time { return time.Now() }
+
 func (*fakeSyncer) CheckRenameSource(context.Context, model.Location) (int64, func(context.Context, bool)) {
 	return 0, func(context.Context, bool) {}
 }
