@@ -47,6 +47,9 @@ func init() {
 		"new name of the copy under --keep both (default: its name with .kept- for .conflict-)")
 }
 
+// listedCopiesPerFile keeps the retained copies of a lock file, which has one for each use, from hiding all others.
+const listedCopiesPerFile = 3
+
 type conflictListOptions struct {
 	filter        admin.ConflictFilter
 	retainedLimit int
@@ -61,8 +64,11 @@ func (o *conflictListOptions) addFlags(flags *pflag.FlagSet, defaultKind string,
 		"most retained copies to examine, which are the first by their keys; each costs one request")
 }
 
-// fetchCopies returns the selected copies at or below the argument of call, newest first.
-func (o *conflictListOptions) fetchCopies(ctx context.Context, call systemCall) ([]admin.Conflict, error) {
+// fetchCopies returns the selected copies at or below the argument of call, newest first. fileLimit is that of
+// admin.Client.ListAllCopies.
+func (o *conflictListOptions) fetchCopies(
+	ctx context.Context, call systemCall, fileLimit int,
+) ([]admin.Conflict, error) {
 	err := o.filter.Validate()
 	if err != nil {
 		return nil, err
@@ -72,15 +78,19 @@ func (o *conflictListOptions) fetchCopies(ctx context.Context, call systemCall) 
 		limit = 0
 	}
 	client := admin.NewClient(call.client.Router)
-	copies, isTruncated, err := client.ListAllCopies(ctx, path.Join(call.arguments...), limit)
+	copies, isTruncated, err := client.ListAllCopies(ctx, path.Join(call.arguments...), limit, fileLimit)
 	if isTruncated {
-		fmt.Fprintln(os.Stderr, "More retained copies exist; name a directory, or raise --retained-limit.")
+		fmt.Fprintln(os.Stderr, "More retained copies exist; name a file or a directory, or raise --retained-limit.")
 	}
 	return o.filter.SelectCopies(copies), err
 }
 
 func (o *conflictListOptions) listConflicts(ctx context.Context, call systemCall) error {
-	conflicts, err := o.fetchCopies(ctx, call)
+	fileLimit := 0
+	if !call.printsJSON && len(o.filter.Causes) == 0 && o.filter.MinAge == 0 && o.filter.MaxAge == 0 {
+		fileLimit = listedCopiesPerFile
+	}
+	conflicts, err := o.fetchCopies(ctx, call, fileLimit)
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func (o *bulkResolveOptions) resolveConflicts(ctx context.Context, call systemCa
 	if err != nil {
 		return err
 	}
-	copies, err := o.fetchCopies(ctx, call)
+	copies, err := o.fetchCopies(ctx, call, 0)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,8 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,4 +103,15 @@ func TestOwnerOfAFileRestoresItsRetainedCopy(t *testing.T) {
 	f.Hosts[0].RequireFailure(e2e.FormatAsUser(1002, "cat "+copies), "No such file or directory")
 	f.Hosts[0].RunScript(e2e.FormatAsUser(1001, "cp "+copies+" shared/doc"))
 	f.WaitForTree(e2e.Tree{"shared/doc": "secret"})
+}
+
+func TestCopiesOfALockFileDoNotHideOtherRetainedCopies(t *testing.T) {
+	f := e2e.StartMinimalCluster(t)
+	releaseExports := f.HoldExports("")
+	f.Hosts[0].RunScript("for name in lock{,,,,,,,} scan; do printf content > $name; rm $name; done")
+	releaseExports()
+	f.RunTool("sync", f.Directory)
+	f.WaitForRetainedCopies(e2e.RetainedCopies{"lock": slices.Repeat([]string{"content"}, 8), "scan": {"content"}})
+	require.Contains(t, f.RunTool("conflicts", "list", f.Directory, "--retained-limit=5"), "/scan.conflict-")
+	require.Equal(t, 8, strings.Count(f.RunTool("conflicts", "list", f.Directory+"/lock"), "/lock.conflict-"))
 }

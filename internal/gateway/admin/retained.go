@@ -29,8 +29,9 @@ func (s *Server) registerRetainedCopies() {
 
 // ListAllCopies is ListConflicts with up to retainedLimit retained copies, the first by their keys, of the file at
 // root or of those below it. root need not exist any more. isTruncated means that there are more.
+// fileLimit is that of versions.ListRetainedCopies.
 func (c *Client) ListAllCopies(
-	ctx context.Context, root string, retainedLimit int,
+	ctx context.Context, root string, retainedLimit, fileLimit int,
 ) (copies []Conflict, isTruncated bool, err error) {
 	if retainedLimit < 0 {
 		return nil, false, status.Errorf(status.InvalidArgument, "--retained-limit %d is negative", retainedLimit)
@@ -39,7 +40,7 @@ func (c *Client) ListAllCopies(
 	if retainedLimit == 0 || err != nil && !status.Is(err, status.NotFound) {
 		return copies, false, err
 	}
-	retained, retainedErr := c.listRetainedCopies(ctx, root, retainedLimit+1)
+	retained, hasOmitted, retainedErr := c.listRetainedCopies(ctx, root, retainedLimit+1, fileLimit)
 	if retainedErr != nil {
 		return nil, false, status.Errorf(status.GetCode(retainedErr),
 			"list the retained copies, which --retained-limit 0 omits: %v", retainedErr)
@@ -49,33 +50,36 @@ func (c *Client) ListAllCopies(
 	}
 	copies = append(copies, retained[:min(len(retained), retainedLimit)]...)
 	slices.SortStableFunc(copies, func(left, right Conflict) int { return right.Time.Compare(left.Time) })
-	return copies, len(retained) > retainedLimit, err
+	return copies, hasOmitted || len(retained) > retainedLimit, err
 }
 
 // listRetainedCopies stops after the page that reaches minCount.
-func (c *Client) listRetainedCopies(ctx context.Context, root string, minCount int) (copies []Conflict, err error) {
+func (c *Client) listRetainedCopies(
+	ctx context.Context, root string, minCount, fileLimit int,
+) (copies []Conflict, hasOmitted bool, err error) {
 	key, err := ParseKey(root)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	sources := []string{key, key + "/"}
 	if key == "" {
 		sources = sources[:1]
 	}
 	for _, source := range sources {
-		request := &retainedListRequest{Source: source}
+		request := &retainedListRequest{Source: source, FileLimit: fileLimit}
 		for hasMore := true; hasMore && len(copies) < minCount; {
 			page, err := CallGateway(ctx, c, key, listRetainedMethod, request)
 			if err != nil {
-				return nil, err
+				return nil, false, err
 			}
+			hasOmitted = hasOmitted || page.OmittedCount > 0
 			for _, retained := range page.Copies {
 				copies = append(copies, describeRetainedCopy(&retained))
 			}
 			request.Cursor, hasMore = page.Cursor, page.Cursor != ""
 		}
 	}
-	return copies, nil
+	return copies, hasOmitted, nil
 }
 
 func describeRetainedCopy(retained *versions.RetainedCopy) Conflict {
@@ -127,7 +131,7 @@ func (c *Client) resolveRetainedCopy(ctx context.Context, key string, keep Side)
 func (s *Server) serveRetainedList(
 	ctx context.Context, _ *rpc.Conn, request *retainedListRequest,
 ) (*versions.RetainedPage, error) {
-	return versions.ListRetainedCopies(ctx, s.Bucket, request.Source, request.Cursor)
+	return versions.ListRetainedCopies(ctx, s.Bucket, request.Source, request.Cursor, request.FileLimit)
 }
 
 // serveRetainedCopy deletes a copy with a delete marker, so its content stays in the version history.

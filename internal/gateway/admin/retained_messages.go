@@ -6,6 +6,7 @@ package admin
 // retainedListRequest has the arguments of versions.ListRetainedCopies.
 type retainedListRequest struct {
 	Source, Cursor string
+	FileLimit      int
 }
 
 type retainedCopyRequest struct {

@@ -62,10 +62,11 @@ func (z retainedCopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z retainedListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Source)
 	o = msgp.AppendString(o, z.Cursor)
+	o = msgp.AppendInt(o, z.FileLimit)
 	return
 }
 
@@ -94,6 +95,14 @@ func (z *retainedListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FileLimit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FileLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -108,6 +117,6 @@ func (z *retainedListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z retainedListRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Source) + msgp.StringPrefixSize + len(z.Cursor)
+	s = 1 + msgp.StringPrefixSize + len(z.Source) + msgp.StringPrefixSize + len(z.Cursor) + msgp.IntSize
 	return
 }

@@ -29,11 +29,16 @@ type RetainedCopy struct {
 type RetainedPage struct {
 	Copies []RetainedCopy
 	Cursor string
+	// OmittedCount counts the copies beyond the fileLimit of ListRetainedCopies.
+	OmittedCount int
 }
 
 // ListRetainedCopies returns the page at cursor of the copies of the key source. If source is "" or ends in a slash,
-// they are those of all keys below it.
-func ListRetainedCopies(ctx context.Context, client *bucket.Client, source, cursor string) (*RetainedPage, error) {
+// they are those of all keys below it, and the page has at most fileLimit copies of one key, unless that is 0.
+func ListRetainedCopies(
+	ctx context.Context, client *bucket.Client, source, cursor string, fileLimit int,
+) (*RetainedPage, error) {
+	page, countBySource := &RetainedPage{}, map[string]int{}
 	keys := keymap.MakeRetainedKeys(source, getKeyLimit(client))
 	query := bucket.ListRequest{
 		Prefix: keys.ListingPrefix, Delimiter: "/", ContinuationToken: cursor, Limit: pageLength,
@@ -42,7 +47,12 @@ func ListRetainedCopies(ctx context.Context, client *bucket.Client, source, curs
 	if source == "" || strings.HasSuffix(source, "/") {
 		query.Prefix, query.Delimiter = keymap.RetainedPrefix+source, ""
 		isSelected = func(key string) bool {
-			_, _, _, isValid := keymap.ParseRetainedKey(key)
+			sourceKey, _, _, isValid := keymap.ParseRetainedKey(key)
+			countBySource[sourceKey]++
+			if isValid && fileLimit > 0 && countBySource[sourceKey] > fileLimit {
+				page.OmittedCount++
+				return false
+			}
 			return isValid
 		}
 	}
@@ -53,7 +63,7 @@ func ListRetainedCopies(ctx context.Context, client *bucket.Client, source, curs
 	if err != nil {
 		return nil, err
 	}
-	page := &RetainedPage{Cursor: nextCursor}
+	page.Cursor = nextCursor
 	for _, object := range objects {
 		page.Copies = append(page.Copies, describeRetainedCopy(object))
 	}
@@ -68,10 +78,12 @@ func listCurrentObjects(
 	if err != nil {
 		return nil, "", err
 	}
-	for _, listed := range page.Versions {
-		objects = append(objects, &bucket.Object{ObjectRef: model.ObjectRef{Key: listed.Key}})
+	for _, listed := range slices.Backward(page.Versions) { // The newest copy of a file has its last key.
+		if isSelected(listed.Key) {
+			objects = append(objects, &bucket.Object{ObjectRef: model.ObjectRef{Key: listed.Key}})
+		}
 	}
-	objects = slices.DeleteFunc(objects, func(object *bucket.Object) bool { return !isSelected(object.Key) })
+	slices.Reverse(objects)
 	if page.IsTruncated {
 		nextToken = page.NextContinuationToken
 	}

@@ -98,8 +98,8 @@ func (z *RetainedCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RetainedPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o, err = z.Copies[za0001].MarshalMsg(o)
@@ -109,6 +109,7 @@ func (z *RetainedPage) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.Cursor)
+	o = msgp.AppendInt(o, z.OmittedCount)
 	return
 }
 
@@ -150,6 +151,14 @@ func (z *RetainedPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OmittedCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmittedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -168,6 +177,6 @@ func (z *RetainedPage) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Cursor)
+	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.IntSize
 	return
 }

@@ -267,3 +267,19 @@ func TestStepOfTheWallClockDoesNotEndTheMemoryOfAnUnlinkedPut(t *testing.T) {
 	h.saveFile(truncation)
 	require.Equal(t, []string{"conflict unseen-object", "conflict unseen-object"}, h.listCopies())
 }
+
+// See journal/bugs/bounded-memory-of-races.md.
+func TestKnownBugStaleWriterGetsCopiesOfOnlyFourRemovedPuts(t *testing.T) {
+	const putCount = 5
+	h := newRaceHost(t, 5)
+	for range putCount {
+		h.importObject(0)
+		h.unlinkDocument(protocol.LastRead{})
+		h.importDocument("", keytable.Import{}) // the gateway's delete
+	}
+	creation := protocol.CreateRequest{ID: h.newID(), Location: document, Kind: model.KindFile}
+	creation.LastRead.Exists = true
+	_, err := runMutation(h, namespace.Create, namespace.CreateCommand{Request: creation})
+	require.NoError(t, err)
+	require.Len(t, h.listCopies(), putCount-1, "the known bug did not show")
+}
