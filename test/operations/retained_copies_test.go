@@ -112,6 +112,9 @@ func TestCopiesOfALockFileDoNotHideOtherRetainedCopies(t *testing.T) {
 	releaseExports()
 	f.RunTool("sync", f.Directory)
 	f.WaitForRetainedCopies(e2e.RetainedCopies{"lock": slices.Repeat([]string{"content"}, 8), "scan": {"content"}})
-	require.Contains(t, f.RunTool("conflicts", "list", f.Directory, "--retained-limit=5"), "/scan.conflict-")
+	arguments := []string{"conflicts", "list", f.Directory, "--retained-limit=5", "--cluster", f.Cluster.InfoPath()}
+	table, err := exec.CommandContext(t.Context(), f.Cluster.Config.Binary, arguments...).Output()
+	require.NoError(t, err)
+	require.Contains(t, string(table), "/scan.conflict-")
 	require.Equal(t, 8, strings.Count(f.RunTool("conflicts", "list", f.Directory+"/lock"), "/lock.conflict-"))
 }
