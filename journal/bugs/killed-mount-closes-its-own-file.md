@@ -9,3 +9,4 @@
 - **Rejected:** a pidfd, which reports even later. `FOPEN_NOFLUSH` for the probe would leave the mount's other own files.
 - **Cost:** one shared page.
 - **Test:** `TestKilledMountExitsIfTheParentThreadOfItsWatchdogClosesItsFiles` stops that thread with `PTRACE_O_TRACEEXIT` until all others have exited. Without the fix it hangs in `request_wait_answer`.
+- **Check:** 1,000 mounts were killed during their first two seconds, half of them within 120 ms. None hung, and no process was left. 19 took about a second to exit, as when the watchdog acts.
