@@ -88,7 +88,7 @@ func (w *Watcher) makeOwnClaim(ctx context.Context) (claim, error) {
 	id, err := w.config.AwaitClusterID(ctx)
 	return claim{
 		Prefix: w.config.Bucket.GetPrefix(), Cluster: fmt.Sprintf("%016x", id), Gateway: w.config.Address,
-		LeaseSeconds: roundUpToSeconds(w.config.LeaseDuration),
+		LeaseSeconds: roundUpToSeconds(w.config.LeaseDuration), HasGrown: err == nil && w.config.HasGrown(),
 	}, err
 }
 

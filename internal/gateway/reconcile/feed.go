@@ -100,6 +100,7 @@ func (s *Service) handleEvents(ctx context.Context, events []bucket.Event) []err
 	for index := range events {
 		if event := &events[index]; engine.IsReserved(event.Key) {
 			s.health.ReceiveReservedKey(ctx, event.Key)
+			errs[index] = s.bucket.UndoRecordDelete(ctx, event)
 		} else {
 			errs[index], results = s.finishEvent(event, results[0]), results[1:]
 		}
