@@ -14,6 +14,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
 var (
@@ -31,18 +32,44 @@ const (
 
 func TestMain(m *testing.M) { devclustertest.Main(m) }
 
-func startCluster(t *testing.T) *devcluster.Cluster {
+// startCluster adds the settings that all tests need to config.
+func startCluster(t *testing.T, config devcluster.Config) *devcluster.Cluster {
 	t.Parallel()
 	// The lease keeps a loaded machine from fencing a host.
-	return devclustertest.Start(t, devcluster.Config{Hosts: 2, Stores: 1, GatewayArgs: []string{"--lease=1m"}})
+	config.Hosts, config.Stores, config.GatewayArgs = 2, 1, []string{"--lease=1m"}
+	return devclustertest.Start(t, config)
 }
 
-func TestMountDiffersFromLocalFileSystemOnlyAsDocumented(t *testing.T) { runRandomPrograms(t, false) }
+func TestMountDiffersFromLocalFileSystemOnlyAsDocumented(t *testing.T) {
+	runRandomPrograms(t, devcluster.Config{}, *seedCount, func(seed uint64) program {
+		return generateProgram(seed, false)
+	})
+}
 
-func TestUnrestrictedProgramsKeepTheInvariants(t *testing.T) { runRandomPrograms(t, true) }
+func TestUnrestrictedProgramsKeepTheInvariants(t *testing.T) {
+	runRandomPrograms(t, devcluster.Config{}, *seedCount, func(seed uint64) program {
+		return generateProgram(seed, true)
+	})
+}
 
-func runRandomPrograms(t *testing.T, isUnrestricted bool) {
-	cluster := startCluster(t)
+// variantSeedRatio is the number of seeds of the default mount for each seed of a variant.
+const variantSeedRatio = 15
+
+// Such a mount cannot tell for which of two descriptors of one kernel inode fstat asks, so no program reopens a file.
+func TestMountThatMayNotTraceKeepsTheInvariants(t *testing.T) {
+	config := devcluster.Config{Binary: e2e.WrapBinaryWithoutTracing(t), MountArgs: []string{"--allow-other=false"}}
+	runRandomPrograms(t, config, max(*seedCount/variantSeedRatio, 1), func(seed uint64) program {
+		return generateProgram(seed, true, "reopen")
+	})
+}
+
+func TestSharedOpensOfOneHostEqualTheLocalFileSystem(t *testing.T) {
+	config := devcluster.Config{MountArgs: []string{"--shared-opens"}}
+	runRandomPrograms(t, config, max(*seedCount/variantSeedRatio, 1), generateSharedProgram)
+}
+
+func runRandomPrograms(t *testing.T, config devcluster.Config, programCount uint64, generate func(uint64) program) {
+	cluster := startCluster(t, config)
 	startTakeovers(t, cluster)
 	var startedCount, callCount, differenceCount atomic.Uint64
 	t.Cleanup(func() {
@@ -52,9 +79,9 @@ func runRandomPrograms(t *testing.T, isUnrestricted bool) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			t.Parallel()
 			executor := startRunner(t)
-			for count := startedCount.Add(1); count <= *seedCount; count = startedCount.Add(1) {
+			for count := startedCount.Add(1); count <= programCount; count = startedCount.Add(1) {
 				seed := *firstSeed + count - 1
-				generated := generateProgram(seed, isUnrestricted)
+				generated := generate(seed)
 				if report := executor.compareRuns(cluster, generated, appendTimeout); report != "" {
 					shrinkProgram(generated, func(candidate program) bool {
 						shorterReport := executor.compareRuns(cluster, candidate, shrinkTimeout)
@@ -66,7 +93,7 @@ func runRandomPrograms(t *testing.T, isUnrestricted bool) {
 					t.Fatalf("seed %d, %d hosts, cells of %d bytes:\n%s", seed, generated.hostCount, generated.cellBytes, report)
 				}
 				for _, passed := range generated.predictSteps() {
-					if callCount.Add(1); passed.mount != passed.local && !isUnrestricted {
+					if callCount.Add(1); passed.mount != passed.local && !generated.isUnrestricted {
 						differenceCount.Add(1)
 					}
 				}
@@ -89,8 +116,11 @@ func (r *runner) compareRuns(cluster *devcluster.Cluster, p program, lagTimeout 
 		expectedLocal, expectedMount = nil, nil
 	}
 	localResults := r.runSteps(steps, expectedLocal, p.cellBytes, []string{localDirectory}, 0)
+	if p.sharesOpens {
+		expectedMount = localResults
+	}
 	checkResults := func(expected, results []string, isMount bool) string {
-		if p.isUnrestricted {
+		if p.isUnrestricted && (!p.sharesOpens || !isMount) {
 			return checkInvariants(steps, localResults, results, isMount)
 		}
 		return describeMismatch(steps, expected, results)

@@ -8,6 +8,8 @@
 // result the rules leave open is not generated.
 //
 // A second test does generate those calls, and checks invariants that hold under every reading of the rules.
+// Fewer such programs also run on a mount that may not trace its callers, and on one with shared opens, where each
+// result must equal that of the local file system.
 //
 // A failure prints its seed and a shrunk program. To run more seeds, or one:
 //

@@ -21,7 +21,9 @@ type program struct {
 	isIdentical bool
 	// isUnrestricted admits calls with several permitted results. Only checkInvariants can judge those.
 	isUnrestricted bool
-	operations     []operation
+	// sharesOpens means that each result must equal that of the local file system, without a prediction.
+	sharesOpens bool
+	operations  []operation
 }
 
 // step is an operation and the model's predictions of its result.
@@ -83,7 +85,7 @@ func wrapInOpen(access operation) []operation {
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
 // generateProgram draws from a random subset of the calls and paths, so that rare combinations occur.
-func generateProgram(seed uint64, isUnrestricted bool) program {
+func generateProgram(seed uint64, isUnrestricted bool, excludedCalls ...string) program {
 	random := rand.New(rand.NewPCG(seed, 0))
 	result := program{hostCount: pickOne(random, 1, 1, 2), cellBytes: pickOne(random, 1, 1, 1000, 4096, 50000)}
 	result.isIdentical, result.isUnrestricted = seed%2 == 0, isUnrestricted
@@ -97,6 +99,7 @@ func generateProgram(seed uint64, isUnrestricted bool) program {
 			calls = append(calls, strings.Fields(group)...)
 		}
 	}
+	calls = slices.DeleteFunc(calls, func(call string) bool { return slices.Contains(excludedCalls, call) })
 	usedPaths := paths[:1+random.IntN(len(paths))]
 	for id := 2; id < 120; id++ {
 		state := newModel(result.hostCount)
@@ -108,6 +111,19 @@ func generateProgram(seed uint64, isUnrestricted bool) program {
 			drawOperations(random, state, pickOne(random, calls...), usedPaths, id))
 		if extended.predictSteps() != nil {
 			result = extended
+		}
+	}
+	return result
+}
+
+// generateSharedProgram returns a program for one mount with shared opens. Only a kill may have another effect there
+// than on the local file system, so each process exits instead.
+func generateSharedProgram(seed uint64) program {
+	result := generateProgram(seed, true)
+	result.hostCount, result.sharesOpens = 1, true
+	for index := range result.operations {
+		if next := &result.operations[index]; next.Call == "kill" {
+			next.Call = "exit"
 		}
 	}
 	return result

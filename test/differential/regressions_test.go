@@ -7,10 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 func TestShrunkProgramsPass(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := startCluster(t, devcluster.Config{})
 	document, err := os.ReadFile("testdata/regressions.yaml")
 	require.NoError(t, err)
 	var textByName map[string]string

@@ -153,6 +153,9 @@ func (h *Handle) ListExtents(start, end uint64) model.Extents {
 
 // ShowsBase reports whether a read of [start, end) returns a byte that h has not written, or shows an empty file.
 func (h *Handle) ShowsBase(start, end uint64) bool {
+	if h.preview != nil && h.preview.shown.IsOverwriting() { // It shows inherited changes.
+		return false
+	}
 	if h.copy != nil || h.base.Stat.Size == 0 {
 		return h.copy == nil && h.kind == Unchanged
 	}

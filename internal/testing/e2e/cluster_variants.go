@@ -148,12 +148,19 @@ func StartClusterWithoutTracing(t *testing.T) *Fixture {
 
 // StartDistantClusterWithoutTracing is StartClusterWithoutTracing with roundTrip between the mounts and the gateway.
 func StartDistantClusterWithoutTracing(t *testing.T, roundTrip time.Duration) *Fixture {
+	wrapper := WrapBinaryWithoutTracing(t)
+	return StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, Binary: wrapper, MountArgs: []string{"--allow-other=false"}, RoundTrip: roundTrip,
+	})
+}
+
+// WrapBinaryWithoutTracing returns a program that runs duplexfs without CAP_SYS_PTRACE. Its mounts need
+// --allow-other=false.
+func WrapBinaryWithoutTracing(t *testing.T) string {
 	SkipUnlessRoot(t)
 	wrapper := filepath.Join(t.TempDir(), "duplexfs")
 	script := "#!/bin/sh\nexec setpriv --bounding-set=-sys_ptrace " + devclustertest.BuildBinary(t) + ` "$@"`
 	// A fork of this process would keep the file busy.
 	require.NoError(t, exec.Command("sh", "-c", `printf %s "$1" > "$0" && chmod +x "$0"`, wrapper, script).Run())
-	return StartPrivateCluster(t, devcluster.Config{
-		Gateways: 1, Stores: 1, Binary: wrapper, MountArgs: []string{"--allow-other=false"}, RoundTrip: roundTrip,
-	})
+	return wrapper
 }
