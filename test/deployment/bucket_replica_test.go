@@ -160,6 +160,16 @@ func TestTransferRefusesACopyWithOtherVersionIDsThanItsPermissionRecords(t *test
 	replicaSite := startStore(t)
 	replication := &replicator{bucket, s3client.New(&replicaSite.store.Info, ""), map[string]bool{}}
 	require.NoError(t, replication.copyNewVersions(t.Context()))
+	// The simulated store's version ids are deterministic, so two stores can give the probe the same one.
+	const probeKey = ".duplexfs/version-probe"
+	versionsByKey, err := bucket.ListVersions(t.Context())
+	require.NoError(t, err)
+	require.Len(t, versionsByKey[probeKey], 1)
+	sourceID := versionsByKey[probeKey][0].ID
+	for copiedID := sourceID; copiedID == sourceID; {
+		copiedID, err = replication.target.PutObject(t.Context(), probeKey, nil)
+		require.NoError(t, err)
+	}
 	replicaSite.startFirstGateway()
 	_, err = replicaSite.operator.runCommand("", "ownership", "transfer")
 	require.ErrorContains(t, err, "is a copy with other version ids")
