@@ -51,9 +51,10 @@ func TestOpenAfterARestartDoesNotWaitForAnOvertakenExport(t *testing.T) {
 	f.WaitForTree(e2e.Tree{"doc": "later", "doc.conflict": "file"})
 }
 
-func TestKnownBugOpenAfterARestartWaitsForAnUnansweredDelete(t *testing.T) {
+func TestOpenAfterARestartDoesNotWaitForAnOvertakenDelete(t *testing.T) {
 	f := restartDuringWrite(t, "DeleteObject", func(f *e2e.Fixture) { require.NoError(t, f.Hosts[0].Unlink("doc")) })
-	devclustertest.LogViolation(t, "K13", findDelayedOpen(f))
+	require.NoError(t, findDelayedOpen(f))
+	f.WaitForTree(e2e.Tree{"doc": "object"})
 }
 
 func TestKnownBugSavedBytesAreNotEncryptedAtRest(t *testing.T) {

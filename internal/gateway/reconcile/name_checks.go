@@ -123,15 +123,27 @@ func (s *Service) checkUsedName(ctx context.Context, name usedName) error {
 	if err != nil {
 		return err
 	}
-	repair := &engine.Repair{Engine: s.engine, ImportKeys: s.importScannedKeys, NeedsAudit: s.needsAudit}
+	importKeys := s.repeatCheckOnFailure(location, s.importDifferences)
+	repair := &engine.Repair{Engine: s.engine, ImportKeys: importKeys, NeedsAudit: s.needsAudit}
 	return repair.AuditKey(ctx, directory.GetKey(location.Name, model.KindFile))
+}
+
+// repeatCheckOnFailure returns the engine.Importer of a check of location. After a failure the check goes on with its
+// other keys, and is queued again, because no scan covers an evicted directory.
+func (s *Service) repeatCheckOnFailure(location model.Location, importKeys engine.Importer) engine.Importer {
+	return func(ctx context.Context, keys []engine.KeyHints) error {
+		if importKeys(ctx, keys) != nil {
+			s.usedNames.addName(location, nameFound)
+		}
+		return ctx.Err()
+	}
 }
 
 // checkListings imports the differences of directory id, and of the subdirectories that checkListing returns.
 func (s *Service) checkListings(ctx context.Context, id model.InodeID) error {
 	// The scan rate does not apply, because the listings of hosts bound these requests.
 	repair := &engine.Repair{
-		Engine: s.engine, ImportKeys: s.importScannedKeys, NeedsAudit: s.needsAudit, RangeConcurrency: rangeConcurrency,
+		Engine: s.engine, NeedsAudit: s.needsAudit, RangeConcurrency: rangeConcurrency,
 		Throttle: func(_ context.Context, itemCount int) error {
 			scannedVersionCount.Add(float64(itemCount))
 			return nil
@@ -139,6 +151,7 @@ func (s *Service) checkListings(ctx context.Context, id model.InodeID) error {
 	}
 	directories := []model.InodeID{id}
 	for index := 0; index < min(len(directories), maxComparedDirectoryCount); index++ {
+		repair.ImportKeys = s.repeatCheckOnFailure(model.Location{Directory: directories[index]}, s.importDifferences)
 		subdirectories, err := s.checkListing(ctx, directories[index], repair)
 		if engine.IgnoreStale(err) != nil {
 			return err

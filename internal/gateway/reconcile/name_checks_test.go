@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/health"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
@@ -29,4 +31,13 @@ func TestStaleFeedOmitsOnlyTheRechecksThatTheContractDoesNotNeed(t *testing.T) {
 	require.True(t, needsCheckAfter(checkLifetime+time.Second))
 	require.False(t, needsCheckAfter(checkLifetime+time.Second), "the rate is used up")
 	require.True(t, needsCheckAfter(maxCheckLifetime+time.Second))
+}
+
+func TestCheckWhoseImportFailsContinuesAndIsRepeated(t *testing.T) {
+	for _, importErr := range []error{nil, errTermEnded} {
+		s, listing := &Service{}, model.Location{Directory: model.RootDirectory}
+		importKeys := s.repeatCheckOnFailure(listing, func(context.Context, []engine.KeyHints) error { return importErr })
+		require.NoError(t, importKeys(t.Context(), announceVersion("a", "v1")))
+		require.Equal(t, importErr != nil, s.usedNames.HasName(listing))
+	}
 }

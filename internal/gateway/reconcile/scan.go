@@ -187,8 +187,16 @@ func hashKeyVersion(key string, version model.VersionID) uint64 {
 
 // importScannedKeys is the engine.Importer of the scan. A key that fails waits for the next pass.
 func (s *Service) importScannedKeys(ctx context.Context, keys []engine.KeyHints) error {
-	if _, err := s.importOnce(ctx, keys, false); err != nil {
+	if s.importDifferences(ctx, keys) != nil {
 		return ctx.Err()
+	}
+	return nil
+}
+
+// importDifferences makes one attempt at each of keys, which a comparison with the bucket has found.
+func (s *Service) importDifferences(ctx context.Context, keys []engine.KeyHints) error {
+	if _, err := s.importOnce(ctx, keys, false); err != nil {
+		return err
 	}
 	for _, key := range keys {
 		for _, version := range key.Hints.Created {

@@ -409,6 +409,7 @@ func (s *scheduler) runTask(t *task, pool *workqueue.Pool[job]) {
 	defer s.running.Done()
 	var hints engine.Hints
 	var waiters []hintWaiter
+	t.key.IsAwaited = t.isInteractive
 	if t.pool, t.runningPool = nil, pool; !t.isExportNext {
 		hints, waiters = t.hints, t.waiters
 		t.hints, t.waiters, t.isInteractive = engine.Hints{}, nil, false

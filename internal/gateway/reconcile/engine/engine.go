@@ -119,6 +119,8 @@ type Key struct {
 	// SettleTime is when the key stops waiting for a write with an unknown outcome. It starts as the
 	// beginning of the term plus bucket.WriteLifetime.
 	SettleTime time.Duration
+	// IsAwaited means that a file operation waits for the running procedure.
+	IsAwaited bool
 	// hasSentWrite means that SettleTime belongs to a write of this term.
 	hasSentWrite bool
 	skipped      skippedVersions

@@ -85,15 +85,19 @@ func (e *Engine) resolveIntent(ctx context.Context, state keyState) error {
 			return err
 		}
 	}
-	if record.Intent.IsDelete() && !isSettled {
-		return ErrWritePending // a delete marker has no metadata that could identify it earlier
+	// A delete marker has no metadata that could identify it earlier. A move leaves thousands of such intents, so only
+	// one that delays a file operation is worth a request.
+	isPendingDelete := record.Intent.IsDelete() && !isSettled
+	canBeOvertaken := !isPendingDelete || state.IsAwaited && e.Store.HasConditionalDelete()
+	isOvertaken := !isSettled && canBeOvertaken && e.isIntentOvertaken(ctx, state)
+	if isPendingDelete && !isOvertaken {
+		return ErrWritePending
 	}
-	isOvertaken := !isSettled && e.isIntentOvertaken(ctx, state)
 	outcome, err := e.findOutcome(ctx, state)
 	if err != nil {
 		return err
 	}
-	if outcome.IsPremature = !outcome.Applied && !isSettled; outcome.IsPremature && !isOvertaken {
+	if outcome.IsPremature = !outcome.Version.Exists() && !isSettled; outcome.IsPremature && !isOvertaken {
 		return ErrWritePending
 	}
 	return e.finishWrite(ctx, state, outcome)

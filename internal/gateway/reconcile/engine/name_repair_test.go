@@ -1,11 +1,13 @@
 package engine_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 func TestCheckOfOwnKeyNeedsOneRequestAndHealsALostEvent(t *testing.T) {
@@ -47,4 +49,22 @@ func TestCheckOfOwnKeyNeedsOneRequestAndHealsALostEvent(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A busy gateway checks a used name only with CheckOwnKey.
+func TestKnownBugCheckOfOwnKeyMissesALostPrefixBesideAFile(t *testing.T) {
+	w := newWorld(settings{})
+	w.runSetup("list .", "PUT a")
+	w.runObjectOperation("PUT", "a/b", "a/b")
+	w.events = nil
+	w.startActor("check", false, func() {
+		location := model.Location{Directory: model.RootDirectory, Name: "a"}
+		require.NoError(t, w.newEngine(caller{world: w}).CheckOwnKey(background, location, false))
+	})
+	w.runUntilIdle()
+	var violation error
+	if !w.oracle.getRecord("a/b").Base.Exists() {
+		violation = errors.New("the key a/b is not imported")
+	}
+	devclustertest.ExpectViolation(t, "lost prefix beside a file", violation)
 }

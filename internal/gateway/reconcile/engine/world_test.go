@@ -390,6 +390,7 @@ func (w *world) startWorker(leader *leader, t *task, isExport bool) {
 	} else {
 		name, hints, t.hints = "import ", t.hints, engine.Hints{}
 	}
+	t.key.IsAwaited = hints.IsForced || len(hints.Created) > 0
 	w.startActor(name+t.key.Name, false, func() {
 		w.running.isDeposed = func() bool { return !slices.Contains(w.leaders[:], leader) }
 		var err error
