@@ -44,7 +44,7 @@ func TestOwnerKeepsARetainedCopyWhoseDirectoryIsRenamedBeforeItsExport(t *testin
 }
 
 func TestDeletedMarkerOfAPrivateDirectoryIsWrittenAgain(t *testing.T) {
-	f := e2e.UseSharedCluster(t)
+	f := e2e.StartSmallCluster(t)
 	f.Hosts[0].RunScript("mkdir -m 700 private; printf secret > private/doc")
 	f.RunTool("sync", f.Directory)
 	f.DeleteObject("private/")
