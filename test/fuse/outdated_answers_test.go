@@ -36,9 +36,11 @@ func TestFstatUnderALockFileAfterAStatOfAnUntraceableCaller(t *testing.T) {
 	e2e.StartClusterWithoutTracing(t).RunPython(`
 write_file(remote + "ledger", b"")
 ledger, lock = os.open(local + "ledger", os.O_RDWR), os.open(local + "lock", os.O_RDWR | os.O_CREAT)
-for size in range(1, 6):
+writer = os.open(remote + "ledger", os.O_WRONLY)
+for size in range(1, 10):
     os.stat(local + "ledger")
-    write_file(remote + "ledger", b"%d" % size * size, 0)
+    os.pwrite(writer, b"%d" % size * size, 0)
+    os.fsync(writer)
     fcntl.flock(lock, fcntl.LOCK_EX)
     require_equal(os.fstat(ledger).st_size, size)
     fcntl.flock(lock, fcntl.LOCK_UN)`)
