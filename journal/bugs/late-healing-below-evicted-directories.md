@@ -43,5 +43,8 @@ to 61,000, so they are weak evidence.
   still fails it. The logged failure listed after 16 s, probably because a probe's export waited for an unknown
   outcome; two earlier runs listed within 1 s. The checker is unchanged.
 - A subdirectory that is resident at the check and evicted before the next scan needs a listing of its own.
-- The check of a listing does not repeat a failed import (`importScannedKeys`), so in an evicted directory that key
-  waits for the next listing. One such failure was logged, and caused no violation.
+
+## A failed import
+
+The check of a listing did not repeat a failed import, so in an evicted directory that key waited for the next listing. The check
+now finishes its other keys and is queued again (`TestCheckWhoseImportFailsContinuesAndIsRepeated`).

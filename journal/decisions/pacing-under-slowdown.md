@@ -15,8 +15,7 @@ A key left the backlog after 30 s of refusals, so each gateway admitted its mini
 | One rate for each gateway, below the common prefix of the refused keys, with a backlog of its own | Chosen. Two throttled prefixes at once slow everything below their common parent. |
 
 The rate falls to 0.75 of what was accepted in an interval of 0.5 s with over 5% refusals, and then grows faster the longer there is none: back to the limit in about 3 s, and a hundredfold in about 13 s.
-The 5%, and a minimum of 8 refusals, keep the occasional 503 of Amazon S3 and a single refused key from starting it. A store that refuses over 5% whatever the rate holds a gateway at 6 exports a second.
-That is deliberate: from the gateway's side it looks like object clients that use the whole allowance.
+The 5%, and a minimum of 8 refusals, keep the occasional 503 of Amazon S3 and a single refused key from starting it. A store that refuses over 5% whatever the rate [has its own rule](../bugs/exports-under-random-slowdown.md).
 
 ## Measured
 

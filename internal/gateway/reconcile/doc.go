@@ -10,8 +10,8 @@
 // Beyond --eager-import-rate, the events of a shard wait up to deferredEventDelay for one batch. A new key in a listed
 // directory is then imported from its event alone, unless a host has recently looked its name up. Its entry is
 // unverified: a listing shows it, but any other use first sends the omitted requests, so nothing uses its bytes or
-// permissions before they are known. A multipart upload, a marker, the first key of a new prefix, and an old event are
-// always imported with requests.
+// permissions before they are known. A multipart upload, a marker and the first key of a new prefix are always
+// imported with requests, and so is an event that can precede a delete for which the shard has no tombstone.
 //
 // An import has the effect of the events of all versions that it skips. The leader remembers those and the ones that it
 // was asked for, and acknowledges their events without any work. So an event that has timed out costs nothing when it

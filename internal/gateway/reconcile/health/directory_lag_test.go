@@ -10,6 +10,16 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
+func TestLateDirectoriesOfACrashMakeNoShardStale(t *testing.T) {
+	var consumer, sender DirectoryLags
+	for index := range 1024 { // That many exports of one gateway can have an unknown outcome.
+		require.True(t, consumer.RecordEvent(1, fmt.Sprint(index, "/"), maxFeedLag+time.Second))
+	}
+	report := &canaryReport{LateDirectories: consumer.takeUnreported()}
+	require.Len(t, sender.addReport(report), 1024)
+	require.Empty(t, report.LateShards)
+}
+
 func TestLateDirectoriesBeyondTheLimitMakeTheirShardStale(t *testing.T) {
 	const age = maxFeedLag + time.Second
 	var consumer, sender DirectoryLags
