@@ -32,8 +32,10 @@ var claimOperations = []struct {
 	{func(d string) error { return os.Chmod(d+"/scan", 0o600) }, `test "$(stat -c %a scan)" = 600`},
 	{func(d string) error { return os.Mkdir(d+"/created", 0o700) }, `test "$(stat -c %a created)" = 700`},
 	{func(d string) error { return os.Rename(d+"/scan", d+"/moved") }, "test ! -e scan && grep -q saved moved"},
-	{func(d string) error { return os.WriteFile(d+"/created", []byte("new"), 0o644) }, "grep -q new created"},
+	{func(d string) error { return os.WriteFile(d+"/created", []byte("new"), 0o644) }, checkNewFile},
 }
+
+const checkNewFile = "grep -q new created"
 
 func TestRecoveryKeepsRandomChangesOfAPartialOutage(t *testing.T) {
 	t.Parallel()
@@ -64,17 +66,23 @@ func TestRecoveryKeepsRandomChangesOfAPartialOutage(t *testing.T) {
 	var operations sync.WaitGroup
 	var checkByDirectory sync.Map
 	var acknowledgedCount atomic.Int64
+	var hasRecoveryBegun atomic.Bool
 	for index := 1; index <= claimCount; index++ {
 		directory, operation := fmt.Sprint("claim", index), claimOperations[random.IntN(len(claimOperations))]
 		operations.Go(func() {
 			if operation.run(filepath.Join(f.Hosts[0].MountPath, directory)) == nil {
-				checkByDirectory.Store(directory, operation.check)
+				check := operation.check
+				if check == checkNewFile && hasRecoveryBegun.Load() {
+					check += "*" // The save of a file that is open during a recovery becomes a conflict copy.
+				}
+				checkByDirectory.Store(directory, check)
 				acknowledgedCount.Add(1)
 			}
 		})
 	}
 	require.Eventually(t, func() bool { return acknowledgedCount.Load() >= minAcknowledgedCount },
 		admintest.ConditionTimeout, time.Millisecond)
+	hasRecoveryBegun.Store(true)
 	f.RequireCommand("recover", "--lost", fmt.Sprintf("%d,%d", lost[0], lost[1]))
 	operations.Wait()
 
