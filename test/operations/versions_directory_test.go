@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -191,10 +192,14 @@ func TestOwnerThatAPrivateDirectoryExcludedReadsNoRetainedCopyAfterItsRemoval(t 
 	require.NoError(t, foreign.Close())
 	releaseExports()
 	f.RunTool("sync", "/")
-	root := (&e2e.Fixture{T: t}).StartProcessOnMount(f.Cluster.Info.Mounts[0].Path)
-	require.Equal(t, []string{"secret"}, root.ListHistory(0, "foreign.log"))
-	require.Empty(t, root.ListHistory(1001, "foreign.log"))
-	require.Equal(t, []string{"own"}, root.ListHistory(1001, "own.log"))
+	host.RunScript("mkdir -m 755 private public")
+	listHistory := func(uid int, directory, name string) []string {
+		path := filepath.Join(f.Cluster.Info.Mounts[0].Path, f.Directory, directory)
+		return (&e2e.Fixture{T: t}).StartProcessOnMount(path).ListHistory(uid, name)
+	}
+	require.Equal(t, []string{"secret"}, listHistory(0, "private", "foreign.log"))
+	require.Empty(t, listHistory(1001, "private", "foreign.log"))
+	require.Equal(t, []string{"own"}, listHistory(1001, "public", "own.log"))
 }
 
 func TestFormerOwnerOfARemovedFileReadsNoLaterSave(t *testing.T) {

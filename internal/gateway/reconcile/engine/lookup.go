@@ -95,10 +95,14 @@ func (e *Engine) fillEntry(ctx context.Context, location model.Location) error {
 // checkFile waits for the key's worker only if there is something to import, so that a long export
 // or an unknown outcome does not delay an open.
 func (e *Engine) checkFile(ctx context.Context, key string, entry *bucketsync.EntrySummary) error {
-	current, err := e.headListedObject(ctx, key, "")
+	newest, err := e.Store.HeadNewest(ctx, key)
+	if err == nil {
+		err = e.importLaterMarker(ctx, key, newest, entry.Sync.TargetCheck)
+	}
 	if err != nil {
 		return err
 	}
+	current := newest.Object
 	if source := entry.Sync.Source; source != nil && source.Key == key && isVersion(current, source) {
 		if !entry.NeedsMetadata {
 			return nil

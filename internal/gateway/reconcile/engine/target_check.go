@@ -99,6 +99,22 @@ func (e *Engine) checkTargetPrefix(ctx context.Context, prefix string) (*namespa
 	return check, nil
 }
 
+// importLaterMarker has the effect of the event of newest, if that is an unknown delete marker which has followed
+// check. check may be nil.
+func (e *Engine) importLaterMarker(
+	ctx context.Context, key string, newest bucket.NewestVersion, check *namespace.TargetCheck,
+) error {
+	if check == nil || newest.Object != nil || newest.ID == "" ||
+		xxhash.Sum64String(string(newest.ID)) == check.VersionHash {
+		return nil
+	}
+	reply, err := e.getRecord(ctx, key)
+	if err != nil || reply.Record.Knows(newest.ID) || reply.Record.Base.Exists() { // The caller imports that delete.
+		return err
+	}
+	return e.ImportKeys(ctx, []KeyHints{{key, Hints{Markers: []model.VersionID{newest.ID}}}})
+}
+
 // auditDeleteMarkers follows the events of markers, if the key of state has its last known version. A client can have
 // written and deleted the key after a file got it, and before the first export of that file. Then the file loses, as if
 // both changes had been imported in time, and the result is errChanged.

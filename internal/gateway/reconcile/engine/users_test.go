@@ -140,6 +140,15 @@ func (m mount) runFileOperation(verb, path, targetPath string) error {
 	}
 	switch verb {
 	case "save":
+		if m.checksNames && file != nil { // the check of an open for writing
+			err = m.engine.CheckName(background, location)
+			if err == nil {
+				location, file, err = m.lookupPath(path)
+			}
+		}
+		if err != nil {
+			return err
+		}
 		return m.saveFile(location, file, nil)
 	case "commit":
 		return m.commitLockedEdit()

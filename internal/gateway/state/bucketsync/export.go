@@ -135,6 +135,7 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 		entry.Sync.ReplacedPermissions = nil
 	}
 	entry.Sync.LinkedObject = nil
+	entry.Sync.TargetCheck.RecordExport(object.Key, entry.Stat.Revision)
 	entry.ReferToExport(txn, export.Revision, object)
 	namespace.PutEntry(txn, entry)
 	if export.HasOverriddenDelete && key == object.Key {

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"math"
+
 	"github.com/cespare/xxhash/v2"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -18,7 +20,8 @@ type TargetCheck struct {
 	VersionHash uint64
 	// MinTime is the least time of a later delete marker, on the store's clock in Unix nanoseconds, or 0.
 	MinTime int64
-	// Revision is the last one of the file that no later writer has made.
+	// Revision is the last one of the file whose writer cannot have started after an unnoticed delete. Until the first
+	// export, a writer's own check notices that delete, unless the store names no marker and so MinTime is set.
 	Revision model.Revision
 }
 
@@ -35,7 +38,17 @@ func (e *Entry) recordTargetCheck(txn *statemachine.Txn, check *TargetCheck) {
 	e.Sync.TargetCheck = nil
 	if check != nil {
 		e.Sync.TargetCheck = new(*check)
-		e.Sync.TargetCheck.Revision = e.getFirstSavedRevision()
+		e.Sync.TargetCheck.Revision = math.MaxUint64
+		if check.MinTime != 0 {
+			e.Sync.TargetCheck.Revision = e.getFirstSavedRevision()
+		}
+	}
+}
+
+// RecordExport follows an export to key of the file, which has revision by now. c may be nil.
+func (c *TargetCheck) RecordExport(key string, revision model.Revision) {
+	if c.Covers(key, revision) {
+		c.Revision = revision
 	}
 }
 
