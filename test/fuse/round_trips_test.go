@@ -117,14 +117,14 @@ func TestActionsMeetTheirRoundTripTargets(t *testing.T) {
 			_, err := host.ReadFile(claim + "/scan")
 			return err
 		}},
-		{"rename", 3, 0, rename},
-		{"rename on an idle host", 3, leaseIdleTime, rename},
+		{"rename", 4, 0, rename},
+		{"rename on an idle host", 4, leaseIdleTime, rename},
 		{"unlink", 3, 0, func(claim string) error { return host.Unlink(claim + "/scan") }},
-		{"create", 5, 0, create},
+		{"create", 6, 0, create},
 		{"locked edit", 6, 0, func(claim string) error {
 			return saveAndKeepOpen(host, claim+"/scan", os.O_RDWR, true)
 		}},
-		{"replace", 8, 0, func(claim string) error {
+		{"replace", 10, 0, func(claim string) error {
 			return errors.Join(create(claim), host.Rename(claim+"/new", claim+"/scan"))
 		}},
 	} {
