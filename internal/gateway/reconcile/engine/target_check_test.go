@@ -70,13 +70,14 @@ func TestSequentialCallsGiveTheResultOfTheirOrderUnderLateEvents(t *testing.T) {
 		"PUT d/a; rename d e; DELETE d/a":             {"e/a=1", "e/a=2", ""},
 		"save n; PUT n; DELETE n":                     {"d/a=1"},
 		"save n; save n; PUT n; DELETE n":             {"d/a=1"},
-		"save n; PUT n; DELETE n; save n":             {"d/a=1 n=4", "d/a=1"}, // An export can hide the delete from the check.
-		"rename d/a n; PUT n; DELETE n":               {""},
-		"save t; PUT n; rename t n; DELETE n":         {"d/a=1"},
-		"PUT n; DELETE n; save n":                     {"d/a=1 n=3"},
-		"PUT n; DELETE n; save t; rename t n":         {"d/a=1 n=3"},
-		"DELETE d/a; save t; rename t d/a":            {"d/a=2"},
-		"PUT n; save n":                               {"d/a=1 n=2", "d/a=1 n=3"},
+		// An export can hide the delete from the check of the second open.
+		"save n; PUT n; DELETE n; save n":     {"d/a=1 n=4", "d/a=1"},
+		"rename d/a n; PUT n; DELETE n":       {""},
+		"save t; PUT n; rename t n; DELETE n": {"d/a=1"},
+		"PUT n; DELETE n; save n":             {"d/a=1 n=3"},
+		"PUT n; DELETE n; save t; rename t n": {"d/a=1 n=3"},
+		"DELETE d/a; save t; rename t d/a":    {"d/a=2"},
+		"PUT n; save n":                       {"d/a=1 n=2", "d/a=1 n=3"},
 	} {
 		s := scenario{setup: parseProgram("import .; mkdir d; mkdir d/s; PUT d/a"), program: parseProgram(program)}
 		s.checksNames, s.hasSequentialUsers, s.usersFirst = true, true, true
