@@ -104,3 +104,21 @@ func TestRandomSchedulesWithChecksOfNamesKeepPromises(t *testing.T) {
 		return s
 	})
 }
+
+func TestConflictCopyLosesToAPutAndDeleteBeforeItsExport(t *testing.T) {
+	w := newWorld(settings{})
+	w.runSetup("list .", "PUT a")
+	deletedKey := ""
+	w.usersFirst, w.chooser = true, &stepObserver{observe: func() {
+		for path := range w.readMount() {
+			if deletedKey == "" && strings.Contains(path, ".conflict-") {
+				deletedKey = path
+				w.runObjectOperation("PUT", path, path)
+				w.runObjectOperation("DELETE", path, path)
+			}
+		}
+	}}
+	w.runUntilIdle("save a", "PUT a")
+	requireConvergedObjects(t, w, "a=3 a.conflict=2")
+	require.NotContains(t, w.readBucket(), deletedKey)
+}

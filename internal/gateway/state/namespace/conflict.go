@@ -36,6 +36,7 @@ func createConflictCopy(
 	entry.location = chooseConflictLocation(txn, directory, name, entry.Stat.Inode, writer.host)
 	addRevision(txn, entry, 0, slices.Clone(content.Extents), content.Stat.Size)
 	entry.Conflict = newConflict(txn, directory, name, writer.host, cause)
+	entry.recordUniqueKey(txn, directory)
 	CommitChange(txn, directory, entry, writer)
 	TouchDirectory(txn, directory, entry)
 	txn.Emit(describeConflict(directory, entry))

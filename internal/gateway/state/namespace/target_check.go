@@ -45,6 +45,11 @@ func (e *Entry) recordTargetCheck(txn *statemachine.Txn, check *TargetCheck) {
 	}
 }
 
+// recordUniqueKey is recordTargetCheck for a new conflict copy in directory, whose key has never had a version.
+func (e *Entry) recordUniqueKey(txn *statemachine.Txn, directory *Directory) {
+	e.recordTargetCheck(txn, &TargetCheck{KeyHash: xxhash.Sum64String(directory.GetKey(e.location.Name, model.KindFile))})
+}
+
 // RecordExport follows an export to key of the file, which has revision by now. c may be nil.
 func (c *TargetCheck) RecordExport(key string, revision model.Revision) {
 	if c.Covers(key, revision) {
