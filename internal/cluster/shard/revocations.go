@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // The controller's polls bring each revocation. A node that has just started or resumed can have missed one, so it asks
@@ -54,7 +55,11 @@ func (n *Node) checkRevocation(ctx context.Context, identity pki.Identity) error
 			return ctx.Err()
 		}
 	}
-	return n.router.Topology().AuthorizePeer(identity)
+	err := n.router.Topology().AuthorizePeer(identity)
+	if err != nil { // The connection is about to close, and the caller can have a renewed certificate for the next.
+		return status.Errorf(status.Unavailable, "%v", err)
+	}
+	return nil
 }
 
 // fetchPeerTopologies returns once half of the peers have answered, all have failed, or after peerTopologyTimeout.
