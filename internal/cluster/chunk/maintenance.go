@@ -195,7 +195,8 @@ func (s *Store) repairChunk(ctx context.Context, ref chunkref.Ref) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, remoteRequestTimeout)
 	defer cancel()
-	data, err := s.readAnyCopy(ctx, &loadRequest{ref, 0, uint64(ref.Size)})
+	// Nobody waits for a repair, and an early second request would double the traffic on a link that is already slow.
+	data, err := s.readAnyCopy(ctx, &loadRequest{ref, 0, uint64(ref.Size)}, remoteRequestTimeout/2)
 	if err == nil {
 		err = s.writeLocal(ctx, ref, data, false)
 	}

@@ -31,10 +31,11 @@ func (s *Store) Read(ctx context.Context, ref chunkref.Ref, offset, length uint6
 	if data != nil {
 		return data, nil
 	}
-	data, err := s.readAnyCopy(ctx, request)
+	delay := hedgeDelay + time.Duration(length)*hedgeDelayPerByte
+	data, err := s.readAnyCopy(ctx, request, delay)
 	if err != nil {
 		// One search can miss a chunk that moves from a later node to an earlier one.
-		data, err = s.readAnyCopy(ctx, request)
+		data, err = s.readAnyCopy(ctx, request, delay)
 	}
 	if status.Is(err, status.Unavailable) {
 		if collected, _ := s.findCollected(ctx, ref.Shard, []chunkref.Ref{ref}); len(collected) > 0 {
@@ -44,7 +45,8 @@ func (s *Store) Read(ctx context.Context, ref chunkref.Ref, offset, length uint6
 	return data, err
 }
 
-func (s *Store) readAnyCopy(ctx context.Context, request *loadRequest) ([]byte, error) {
+// readAnyCopy also asks the next node once one has not answered within delay.
+func (s *Store) readAnyCopy(ctx context.Context, request *loadRequest, delay time.Duration) ([]byte, error) {
 	data, failure := s.readLocal(request)
 	if failure == nil {
 		return data, nil
@@ -55,7 +57,7 @@ func (s *Store) readAnyCopy(ctx context.Context, request *loadRequest) ([]byte, 
 	}
 	sources := s.listSources(request.Ref.Shard)
 	for index, node := range sources {
-		reply := workqueue.RunHedged(ctx, hedgeDelay+time.Duration(request.Length)*hedgeDelayPerByte,
+		reply := workqueue.RunHedged(ctx, delay,
 			func(ctx context.Context) loadReply { return loadFrom(ctx, node) },
 			func(ctx context.Context) (loadReply, bool) {
 				if index+1 == len(sources) {
