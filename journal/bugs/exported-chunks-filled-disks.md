@@ -18,6 +18,9 @@ bucket lacked 4 to 12 of the 908 saved MiB.
 
 The record of a chunk says whether it was ever referenced, from cluster version 5 on.
 
+With that load no save failed in 100 s. With 60 MiB/s offered for 130 s, saves ran at 26 MiB/s, the slowest took 18 s, and
+none failed. A small save and a read of 4 MiB took at most 91 ms together meanwhile. These are single runs.
+
 ## Options that failed
 
 - **Collect at the export.** A host that opened the file just before has only the chunk's name. If a later save replaces

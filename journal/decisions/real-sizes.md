@@ -42,3 +42,30 @@ A first read took 2.8 to 3.3 ms at the median in all nine.
 
 The first read of a document at the 99th percentile, 4.3 MB, took 15 ms, of which the mount used 8 ms of CPU. That leaves 2 ms of the limit for a cached read, whatever the layout of chunks.
 On 4 busy cores `bench claims --hosts 8 --sparse --size-divisor 1 --duration 10s` had no violation at 0.004x and 0.008x, with a save p99 of 64 and 58 ms and a cached read p99 of 61 and 97 ms.
+
+## The disk's limit for a save
+
+A save needs two durable writes in sequence: its bytes, and then its commit. A probe made both during the load, every
+30 ms: 512 KiB with direct I/O and `fdatasync`, and then 4 KiB likewise. The load was `bench claims --hosts 40 --sparse
+--size-divisor 1 --load 0.02 --duration 24s` on an idle machine with 32 cores. The versions alternated. Times are in ms.
+
+| The store's data | Version | Probe p50; p99 | Save p50 | Save p99 | Ratio of the p99s |
+|---|---|---|---|---|---|
+| On the gateways' disk | `c57fb860` | 4.2 to 6.2; 41, 43, 64 | 11, 11, 15 | 104, 91, 101 | 2.6, 2.1, 1.6 |
+| | With the [upload budget](upload-budget.md) | 5.2 to 7.1; 68, 56, 57 | 13, 17, 16 | 153, 83, 82 | 2.2, 1.5, 1.5 |
+| In memory | `c57fb860` | 1.5 to 1.7; 6.4, 5.7, 6.4 | 6.2, 5.9, 6.3 | 20, 20, 20 | 3.2, 3.4, 3.2 |
+| | With the upload budget | 1.4 to 1.5; 6.1, 5.3, 5.8 | 5.5, 6.0, 5.0 | 21, 20, 18 | 3.4, 3.8, 3.1 |
+
+No run had a violation or a failed operation. The budget neither gains nor costs anything that these runs can show. On
+the shared disk, the p99 of PUTs grew from run to run (3.8, 9.6, 6.8, 29, 19 and 28 s), and was higher in the runs with
+the budget. With the store in memory it was 40 to 52 ms for both.
+
+- **The long tail is the simulated store's.** It writes 470 to 680 MB/s, against the gateways' 70 to 130. After about
+  10 s the disk falls behind, and the probe slows down with the saves. They are then at about twice the limit.
+- **With the disk to themselves, the gateways meet the limit of 25 ms,** but take three times the probe. The aim of
+  twice is **missed**. By the gateways' histograms, storing a chunk takes 3.2 to 6.4 ms at the median and 13 to 26 at the
+  p99, with the chunks of 4 MiB. The commit takes 0.8 to 1.6 and 3.2 to 6.4. The probe has no transfer, and a bare
+  `stat` already had a p99 of 6 ms.
+- **The largest gap is thus the chunk:** two transfers, a new file, a rename and a sync of its directory. Segments would
+  remove about 1 ms of it, as above. Syncing the directory beside the data would need the final name from the start, and
+  a torn file would then count as a copy. Neither was built.
