@@ -58,15 +58,16 @@ type shardLease struct {
 	expiry      time.Duration
 	renewalTime time.Duration
 	recallCount uint64
-	// directoryCount is the number of cached directories that the lease covers.
-	directoryCount int
+	// directories has the cached directories that the lease covers, each at its leaseIndex.
+	directories []*cachedDirectory
 	// useRound is the Cache.round in which one of them was last used, and parentUseRound one that has a subdirectory.
 	useRound, parentUseRound uint64
 }
 
 // cachedDirectory is one directory. Its times are on clock.Now.
 type cachedDirectory struct {
-	lease *shardLease
+	lease      *shardLease
+	leaseIndex int
 	// parent saves a search in Cache.byInode. It can be nil or dropped.
 	parent    *cachedDirectory
 	isDropped bool
@@ -186,7 +187,7 @@ func (c *Cache) BeginRenewals(isSelected func(statemachine.ShardID) bool) (ticke
 			continue
 		}
 		lease.renewalTime = now
-		if lease.directoryCount > 0 && c.round-lease.useRound <= maxUnusedRoundCount {
+		if len(lease.directories) > 0 && c.round-lease.useRound <= maxUnusedRoundCount {
 			tickets = append(tickets, Ticket{Renewal: Renewal{shard, lease.version}, SendTime: now})
 		}
 	}
@@ -222,6 +223,12 @@ func (c *Cache) FinishLookup(ticket Ticket, grant *Grant, stat *model.Stat) (isC
 	defer c.mutex.Unlock()
 	lease := c.getLease(ticket.Shard)
 	switch {
+	case grant.Version.Incarnation == lease.version.Incarnation && grant.Version.Incarnation != ticket.Version.Incarnation:
+		// Another reply of this leader has reset the lease since the ticket. Without a list of changes, only the same
+		// counter says that nothing has changed.
+		if grant.Version.Counter != lease.version.Counter {
+			return false
+		}
 	case grant.Reset, grant.Version.Incarnation != lease.version.Incarnation,
 		ticket.Version.Counter > lease.version.Counter:
 		c.resetLease(lease)
@@ -241,13 +248,8 @@ func (c *Cache) FinishLookup(ticket Ticket, grant *Grant, stat *model.Stat) (isC
 
 func (c *Cache) resetLease(lease *shardLease) {
 	lease.expiry = 0
-	for _, directory := range c.byInode {
-		if lease.directoryCount == 0 {
-			break
-		}
-		if directory.lease == lease {
-			c.dropDirectory(directory)
-		}
+	for len(lease.directories) > 0 {
+		c.dropDirectory(lease.directories[0])
 	}
 }
 
@@ -294,7 +296,7 @@ func (c *Cache) addDirectory(added *cachedDirectory) {
 		c.dropDirectory(c.selectVictim())
 	}
 	c.byInode[added.stat.Inode], c.byLocation[added.location] = added, added
-	added.lease.directoryCount++
+	added.leaseIndex, added.lease.directories = len(added.lease.directories), append(added.lease.directories, added)
 	added.lease.useRound = c.round
 	if parent := c.byInode[added.location.Directory]; parent != nil {
 		parent.isParent = true
@@ -319,7 +321,10 @@ func (c *Cache) dropDirectory(directory *cachedDirectory) {
 	if directory != nil {
 		delete(c.byInode, directory.stat.Inode)
 		delete(c.byLocation, directory.location)
-		directory.lease.directoryCount--
+		covered := directory.lease.directories
+		last := covered[len(covered)-1]
+		covered[directory.leaseIndex], last.leaseIndex = last, directory.leaseIndex
+		directory.lease.directories = slices.Delete(covered, len(covered)-1, len(covered))
 		directory.isDropped, directory.parent = true, nil
 	}
 }

@@ -109,3 +109,31 @@ func TestNewLeaderAndLogOverflowResetHolder(t *testing.T) {
 	f.renewLease()
 	require.False(t, f.isStored())
 }
+
+func TestOnlyTheFirstReplyOfANewLeaderResetsTheHolder(t *testing.T) {
+	f := newFixture()
+	f.sendLookup()()
+	f.table = newFixture().table
+	outdated := f.cache.BeginLookup(model.Location{Directory: model.RootDirectory, Name: "file"})
+	f.sendLookup()()
+	f.table.RecordChange(Change{Directory: directory.Inode})
+	grant := f.table.Grant("host", outdated.Version, 0, 0)
+	require.True(t, grant.Reset)
+	f.cache.FinishLookup(outdated, &grant, nil)
+	require.True(t, f.isStored())
+	f.renewLease()
+	require.False(t, f.isStored(), "the ignored reply must not hide the change")
+}
+
+// BenchmarkReset must not depend on the directories of other shards.
+func BenchmarkReset(b *testing.B) {
+	const otherCount = 250_000
+	cache := NewCache(2 * otherCount)
+	for index := range uint64(otherCount) {
+		other := model.Stat{Inode: model.MakeInodeID(3, 3, index+10), Kind: model.KindDirectory}
+		cache.FinishLookup(cache.BeginLookup(model.Location{Directory: other.Inode}), &Grant{Cacheable: true}, &other)
+	}
+	for b.Loop() {
+		cache.FinishLookup(cache.BeginLookup(location), &Grant{Reset: true, Cacheable: true}, &directory)
+	}
+}

@@ -72,12 +72,13 @@ func getLoad(topology *membership.Topology, led shardsByLeader, node membership.
 }
 
 // moveHeavyShard is the last resort, because a transfer delays all calls to its shard.
+// The reserve of its leader is no reason for one.
 func moveHeavyShard(topology *membership.Topology) bool {
 	led := groupByLeader(topology)
 	for index := range topology.Shards {
 		if shard := &topology.Shards[index]; shard.ExtraWeight > 0 {
 			for _, next := range listEligibleLeaders(topology, shard) {
-				if getLoad(topology, led, next)+shard.ExtraWeight+2 <= getLoad(topology, led, shard.Leader) {
+				if getLoad(topology, led, next)+shard.ExtraWeight+2 <= sumWeights(led[shard.Leader]) {
 					shard.Leader = next
 					return true
 				}
@@ -111,7 +112,7 @@ func shiftLeadership(topology *membership.Topology) bool {
 			}
 			for _, shard := range led[queue[0]] {
 				for _, next := range listEligibleLeaders(topology, shard) {
-					if _, isVisited := receives[next]; !isVisited && shard.ExtraWeight == 0 {
+					if _, isVisited := receives[next]; !isVisited && isLight(shard) {
 						receives[next], queue = shard, append(queue, next)
 					}
 				}

@@ -119,8 +119,12 @@ func findSpareNode(
 	return spare
 }
 
-// raiseReserve makes balanceLeaders move one shard of member, and reports whether the limit on all reserves permits
-// that. The shard goes to spare, unless that is nil, because the nodes without a reserve already lead more than usual.
+// isLight excludes the shards that would congest their next leader too.
+func isLight(shard *membership.Placement) bool { return shard.ExtraWeight == 0 }
+
+// raiseReserve makes balanceLeaders move one light shard of member, and reports whether the limit on all reserves
+// permits that. The shard goes to spare, unless that is nil, because the nodes without a reserve already lead more
+// than usual.
 func raiseReserve(topology *membership.Topology, led shardsByLeader, member, spare *membership.Member) bool {
 	leastLoad, reservedWeight := math.MaxInt, member.ReservedWeight
 	for _, id := range topology.ListNodes() {
@@ -129,7 +133,7 @@ func raiseReserve(topology *membership.Topology, led shardsByLeader, member, spa
 		}
 	}
 	switch {
-	case len(led[member.ID]) == 0 || leastLoad == math.MaxInt:
+	case leastLoad == math.MaxInt || !slices.ContainsFunc(led[member.ID], isLight):
 		return false
 	case spare != nil:
 		spare.ReservedWeight--

@@ -154,3 +154,11 @@ func TestClusterIsBusyFromItsFirstSecondsOfLoadAndThroughElections(t *testing.T)
 	require.True(t, runLoad(2, 0, busyDuration/2))
 	require.False(t, runLoad(2, 0, busyDuration))
 }
+
+func TestShardThatCongestsEachLeaderStays(t *testing.T) {
+	c := newSimulatedCluster()
+	heavy := groupByLeader(c.topology)[3][0]
+	heavy.ExtraWeight, c.capacities[3] = 1, 0
+	c.runController(time.Hour)
+	require.Equal(t, []*membership.Placement{heavy}, groupByLeader(c.topology)[3])
+}

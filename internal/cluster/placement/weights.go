@@ -22,22 +22,24 @@ type weightMeter struct {
 	reports   []ShardReport
 }
 
-// weighShards updates Placement.ExtraWeight after each weightInterval in which no leader changed.
+// weighShards updates Placement.ExtraWeight after each weightInterval. A shard whose leader changed keeps its weight.
 func (m *weightMeter) weighShards(topology *membership.Topology, reports []ShardReport, now time.Duration) {
 	previous, elapsed := m.reports, now-m.startTime
 	if previous != nil && elapsed < weightInterval {
 		return
 	}
 	*m = weightMeter{now, reports}
-	rates, sum := make([]float64, len(previous)), 0.0
-	for shard := 1; shard < len(rates); shard++ {
-		if reports[shard].Term != previous[shard].Term || reports[shard].Term == 0 {
-			return
+	rates, sum := map[int]float64{}, 0.0
+	for shard := 1; shard < len(previous); shard++ {
+		if reports[shard].Term == previous[shard].Term && reports[shard].Term != 0 {
+			rates[shard] = float64(reports[shard].WorkCount-previous[shard].WorkCount) / elapsed.Seconds()
+			sum += rates[shard]
 		}
-		rates[shard] = float64(reports[shard].WorkCount-previous[shard].WorkCount) / elapsed.Seconds()
-		sum += rates[shard]
 	}
-	unitRate := max(sum/float64(topology.ShardCount()), minUnitRate)
+	if 2*len(rates) <= topology.ShardCount() { // The average is unknown.
+		return
+	}
+	unitRate := max(sum/float64(len(rates)), minUnitRate)
 	for shard, rate := range rates {
 		placement, measured := &topology.Shards[shard], max(rate/unitRate-1, 0)
 		if math.Abs(measured-float64(placement.ExtraWeight)) >= weightTolerance {

@@ -40,3 +40,15 @@ func TestLeadersAreBalancedByLoadOnlyInBusyCluster(t *testing.T) {
 	runLoad(0)
 	require.Len(t, groupByLeader(topology)[1], 4)
 }
+
+func TestShardsAreWeighedWhileAnotherChangesItsLeader(t *testing.T) {
+	topology := NewLayout([]membership.Member{{ID: 1}, {ID: 2}, {ID: 3}}, 12, 3)
+	var meter weightMeter
+	for round := range uint64(2) {
+		reports := slices.Repeat([]ShardReport{{Term: 1}}, len(topology.Shards))
+		reports[1].Term += round
+		reports[2].WorkCount = round * 3 * minUnitRate * uint64(weightInterval/time.Second)
+		meter.weighShards(topology, reports, time.Duration(round)*weightInterval)
+	}
+	require.Equal(t, 2, topology.Shards[2].ExtraWeight)
+}
