@@ -33,6 +33,23 @@ Only the last was built.
 
 With the same 200 hosts, and the gateways on 2 cores, their peaks were 856, 1,389 and 1,032 MiB (one run).
 
+The following single runs had their data in memory, on 4 cores of a busy machine. Each process had a cap of 2 GiB
+(`RLIMIT_DATA`). Each host saved a file of 8 MiB and six of real sizes, all hosts at once, and another host read each back.
+
+| Hosts | Saved | Time | Failed or wrong | Largest gateway, mount |
+|---|---|---|---|---|
+| 100 | 1,191 MiB | 12 s | 0 | 846 and 100 MiB |
+| 100, with `c57fb860` and no cap | 1,191 MiB | 11 s | 0 | 838 and 91 MiB |
+| 400, with the mounts on 2 of the cores | 4,785 MiB | 56 s | 0 | 1,081 and 104 MiB |
+
+**Three earlier runs with 400 hosts did not finish.** In two, the mounts shared all 4 cores with the gateways, which then
+got a fifth of a core each. Gateways missed their pings, hosts reconnected, and leases expired. One of them failed 2,782 of
+its 2,800 saves. The third had the layout above at a load average of 500, and was stopped after 378 saves in 84 s. Memory
+stayed below 830 MiB where it was read. Whether the previous release does better when so starved was not measured.
+
+Under the same cap, `bench large-file --size-mib 19074` (20 GB) on one gateway wrote 530 MiB/s, and another host read every
+block back. The gateway reached 892 MiB, and the writing mount 212.
+
 The budget does not cover saves of up to 128 KiB, which travel inline, or the buffers that a gateway keeps for its own
 NFS hosts.
 
