@@ -63,9 +63,14 @@ func countRequests(f *e2e.Fixture, run func() error) requestCounts {
 }
 
 // countRoundTrips counts the requests that wait for each other. A page can overlap a lookup, and an early check
-// overlaps one together with its request to the bucket. All renewals of an idle host add one round trip.
+// overlaps one together with its requests to the bucket, of which a rename has two.
+// All renewals of an idle host add one round trip.
 func (c requestCounts) countRoundTrips() int {
-	count := max(c["mount.lookup"], c["mount.lease_page"]) + max(0, c["HeadObject"]-c["mount.check_early"])
+	overlappedCount := c["mount.check_early"]
+	if c["mount.create"] == 0 { // A temporary file has no object to check.
+		overlappedCount += min(c["mount.check_early"], c["mount.rename"])
+	}
+	count := max(c["mount.lookup"], c["mount.lease_page"]) + max(0, c["HeadObject"]-overlappedCount)
 	for _, name := range []string{
 		"mount.lookup_file", "mount.get_file", "mount.read_directory", "mount.read_extent", "mount.create",
 		"mount.save", "mount.set_lock", "mount.rename", "mount.remove", "mount.mutate_with_page", "commands",
@@ -117,14 +122,14 @@ func TestActionsMeetTheirRoundTripTargets(t *testing.T) {
 			_, err := host.ReadFile(claim + "/scan")
 			return err
 		}},
-		{"rename", 4, 0, rename},
-		{"rename on an idle host", 4, leaseIdleTime, rename},
+		{"rename", 3, 0, rename},
+		{"rename on an idle host", 3, leaseIdleTime, rename},
 		{"unlink", 3, 0, func(claim string) error { return host.Unlink(claim + "/scan") }},
 		{"create", 6, 0, create},
 		{"locked edit", 6, 0, func(claim string) error {
 			return saveAndKeepOpen(host, claim+"/scan", os.O_RDWR, true)
 		}},
-		{"replace", 10, 0, func(claim string) error {
+		{"replace", 9, 0, func(claim string) error {
 			return errors.Join(create(claim), host.Rename(claim+"/new", claim+"/scan"))
 		}},
 	} {

@@ -95,13 +95,17 @@ func TestEachUploadUnderAReusedTemporaryNameIsAborted(t *testing.T) {
 func renameDuringExport(f *e2e.Fixture, existing e2e.Tree) {
 	t := f.T
 	existing["old"] = "file"
-	holdWrites := func(key string) {
-		f.ApplyToGateways(control.Rule{
-			Action: control.Hold, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix + key,
-		})
+	holdWrites := func(keys ...string) { // A request is released with the rule that has caught it.
+		var faults control.Faults
+		for _, key := range keys {
+			faults.Rules = append(faults.Rules, control.Rule{
+				Action: control.Hold, Operations: e2e.WriteOperations, KeyPrefix: f.Bucket.Prefix + key,
+			})
+		}
+		f.SetStoreFaults(faults)
 	}
 	f.RunTool("sync", f.Directory)
-	holdWrites("")
+	holdWrites("new", "old")
 	f.Hosts[0].MustWriteFile("old", "file")
 	f.WaitForHeldRequests(true)
 	require.NoError(t, f.Hosts[0].Rename("old", "new"))

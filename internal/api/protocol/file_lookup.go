@@ -56,6 +56,8 @@ type EarlyCheckRequest struct {
 	Parent   model.Location
 	// IsRename means that the request is a RenameRequest, and not the FileLookupRequest of a writer.
 	IsRename bool
+	// TargetName, if not empty, is the probable new name of that rename, in the same directory.
+	TargetName string
 }
 
 func (r *EarlyCheckRequest) GetShard() statemachine.ShardID { return r.Shard }

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *EarlyCheckRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint64(o, z.ID)
 	o, err = z.Location.MarshalMsg(o)
@@ -26,6 +26,7 @@ func (z *EarlyCheckRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsRename)
+	o = msgp.AppendString(o, z.TargetName)
 	return
 }
 
@@ -82,6 +83,14 @@ func (z *EarlyCheckRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TargetName, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TargetName")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -96,7 +105,7 @@ func (z *EarlyCheckRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EarlyCheckRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + z.Location.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + z.Location.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.TargetName)
 	return
 }
 

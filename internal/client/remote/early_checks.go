@@ -18,22 +18,24 @@ func (c *Client) IsDistant(directory model.InodeID) bool {
 }
 
 // StartCheckBelow precedes the lookup of parent, a directory that is not cached, on the way to the file name in it.
-// It returns the CheckID for the later request, or 0.
-func (c *Client) StartCheckBelow(parent model.Location, name string, isRename bool) (id uint64) {
+// It returns the CheckID for the later request, or 0. targetName is that of protocol.EarlyCheckRequest.
+func (c *Client) StartCheckBelow(parent model.Location, name, targetName string, isRename bool) (id uint64) {
 	shard, isKnown := c.predictHome(parent)
 	if !isKnown {
 		return 0
 	}
 	return c.startCheck(&protocol.EarlyCheckRequest{
-		Shard: shard, Location: model.Location{Name: name}, Parent: parent, IsRename: isRename,
+		Shard: shard, Location: model.Location{Name: name}, Parent: parent, IsRename: isRename, TargetName: targetName,
 	})
 }
 
 // StartRenameCheck is StartCheckBelow at the lookup of the source of a rename. It also asks for a page, which answers
 // that lookup and usually that of the target.
-func (c *Client) StartRenameCheck(source model.Location) (id uint64) {
+func (c *Client) StartRenameCheck(source model.Location, targetName string) (id uint64) {
 	c.fetchFirstPage(source.Directory)
-	return c.startCheck(&protocol.EarlyCheckRequest{Shard: source.Directory.Home(), Location: source, IsRename: true})
+	return c.startCheck(&protocol.EarlyCheckRequest{
+		Shard: source.Directory.Home(), Location: source, IsRename: true, TargetName: targetName,
+	})
 }
 
 func (c *Client) startCheck(request *protocol.EarlyCheckRequest) (id uint64) {

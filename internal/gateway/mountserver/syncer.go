@@ -38,8 +38,8 @@ type Syncer interface {
 	CheckRenameSource(
 		ctx context.Context, location model.Location,
 	) (uncheckedTime int64, finishCheck func(ctx context.Context, isRenamed bool))
-	// CheckTarget imports the changes of the key of target that precede the call, as far as it can in bounded time. After
-	// a failure it returns nil, and such a change leaves a conflict copy.
+	// CheckTarget imports the changes of the key of target that precede the call. After a failure
+	// it returns nil, and such a change leaves a conflict copy.
 	CheckTarget(ctx context.Context, target engine.Target) *namespace.TargetCheck
 	// GetStoreTime returns a time of the store's clock that has passed.
 	GetStoreTime() time.Time

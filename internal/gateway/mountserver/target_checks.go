@@ -3,13 +3,19 @@ package mountserver
 import (
 	"context"
 	"sync"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
+// targetCheckTimeout keeps a key or a shard that does not answer from blocking the call.
+const targetCheckTimeout = 3 * time.Second
+
 // checkTarget is Syncer.CheckTarget, but sends no request for a host that may not change the directory.
 func (c *call) checkTarget(ctx context.Context, target engine.Target) *namespace.TargetCheck {
+	ctx, cancel := context.WithTimeout(ctx, targetCheckTimeout)
+	defer cancel()
 	_, err := c.getDirectory(ctx, makeOrigin(c.identity), target.Location.Directory)
 	if err != nil || checkWritable(c.identity) != nil { // The mutation reports a refusal.
 		return nil

@@ -13,8 +13,6 @@ func (s *Service) CheckTarget(ctx context.Context, target engine.Target) *namesp
 	if s.health.IsBucketUnreachable() { // The admission of the change waits for the bucket.
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, renameCheckTimeout)
-	defer cancel()
 	check, err := s.engine.CheckTarget(ctx, target)
 	if err != nil {
 		slog.Debug("the check of a new name has failed, so an earlier change of its key counts as a race",

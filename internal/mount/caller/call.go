@@ -206,6 +206,14 @@ func (c *Call) ReadPath() string {
 	return c.readString(c.arguments[1])
 }
 
+// ReadRenameTarget is ReadPath for the second path of c, which is a rename.
+func (c *Call) ReadRenameTarget() string {
+	if c.number == unix.SYS_RENAMEAT || c.number == unix.SYS_RENAMEAT2 {
+		return c.readString(c.arguments[3])
+	}
+	return c.readString(c.arguments[1])
+}
+
 // ReadCreatedPath returns the new name if c is a mkdir, mknod, symlink or link in any of its forms, and otherwise "".
 func (c *Call) ReadCreatedPath() string {
 	isLegacy := runtime.GOARCH == "amd64"

@@ -1,6 +1,7 @@
 package fuseserver
 
 import (
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -71,13 +72,13 @@ func (s *server) startEarlyCheck(request *lookup, expectsFile bool) (check early
 	}
 	switch {
 	case expectsFile && isRename:
-		check.id = s.remote.StartRenameCheck(request.location)
+		check.id = s.remote.StartRenameCheck(request.location, readTargetName(&request.call))
 	case len(below) > 1:
 		next.SkipsPages = true
 	case len(below) == 0:
 	case isRename || isWriter:
 		check.location, next.SkipsPages = model.Location{Name: below[0]}, isWriter
-		check.id = s.remote.StartCheckBelow(request.location, below[0], isRename)
+		check.id = s.remote.StartCheckBelow(request.location, below[0], readTargetName(&request.call), isRename)
 	default:
 		next.Name = below[0]
 	}
@@ -87,9 +88,22 @@ func (s *server) startEarlyCheck(request *lookup, expectsFile bool) (check early
 	return check, next
 }
 
-// listNamesBelow returns the names that follow the last directory of path that has the name directory.
-func listNamesBelow(path, directory string) []string {
-	names := slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" || name == "." })
+// readTargetName returns the new name of call if that seems to be a rename within one directory, and otherwise "".
+func readTargetName(call *caller.Call) string {
+	if !call.IsRename() {
+		return ""
+	}
+	sourceDirectory, _ := path.Split(call.ReadPath())
+	targetDirectory, name := path.Split(call.ReadRenameTarget())
+	if sourceDirectory != targetDirectory {
+		return ""
+	}
+	return name
+}
+
+// listNamesBelow returns the names that follow the last directory of hint that has the name directory.
+func listNamesBelow(hint, directory string) []string {
+	names := slices.DeleteFunc(strings.Split(hint, "/"), func(name string) bool { return name == "" || name == "." })
 	for index := len(names) - 2; index >= 0; index-- {
 		if names[index] == directory {
 			return names[index+1:]
