@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"sync"
@@ -128,26 +129,45 @@ func TestRetransmissionOfARunningRequestGetsItsReply(t *testing.T) {
 	}
 }
 
-// Linux can send a CLOSE after its close has returned, beside the next OPEN.
+// Linux sends a CLOSE after its close has returned if a read-ahead is in progress, and so beside the next OPEN. No
+// lookup waits for the close of a draft without writes.
 func TestOpenBesideACloseHasWhatThatPublishes(t *testing.T) {
 	f := newFixture(t)
-	f.writeFile("report", "0")
+	f.writeFile("report", "")
 	ctx, client := t.Context(), f.connectClient(f.cluster.Info.NFSAddresses[0])
 	directory, file := f.lookupPath(client, f.name), f.openRemoteFile(client, "report", "0")
-	for round := 1; round <= 100; round++ {
-		expected := fmt.Sprint(round)
-		require.NoError(t, file.WriteBytes(ctx, []byte(expected), 0))
+	for size := 1; size <= 100; size++ {
+		attributes := nfsv4.Fattr4{
+			Attrmask: []uint32{1 << nfsv4.FATTR4_SIZE}, AttrVals: binary.BigEndian.AppendUint64(nil, uint64(size)),
+		}
+		resize := nfsv4.Setattr4args{Stateid: file.StateID, ObjAttributes: attributes}
+		_, err := file.Call(ctx, &nfsv4.NfsArgop4_OP_SETATTR{Opsetattr: resize})
+		require.NoError(t, err)
 		closeResult := make(chan error)
 		go func(closed *nfsclient.File) { closeResult <- closed.Close(ctx) }(file)
 		arguments := makeOpen("report", nfsv4.OPEN4_SHARE_ACCESS_BOTH)
-		arguments.Owner.Owner = []byte(expected)
-		var err error
+		arguments.Owner.Owner = fmt.Append(nil, size)
 		file, err = client.OpenFile(ctx, directory, arguments)
 		require.NoError(t, err)
 		require.NoError(t, <-closeResult)
-		content, err := file.ReadBytes(ctx, 0, 10)
-		require.NoError(t, compareContent(expected, content, err))
+		content, err := file.ReadBytes(ctx, 0, 1000)
+		require.NoError(t, err)
+		require.Len(t, content, size)
 	}
+}
+
+func TestReopenBesideAReadAheadHasTheSizeOfItsTruncation(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("report", string(make([]byte, 100_000)))
+	f.mountWithOptions(1, "lookupcache=all,rsize=8192").runSource(`
+		report = os.open("report", os.O_RDWR)
+		for size in range(100_001, 100_041):
+			os.ftruncate(report, size)
+			os.posix_fadvise(report, 0, 0, os.POSIX_FADV_DONTNEED)
+			os.posix_fadvise(report, 0, 8192, os.POSIX_FADV_WILLNEED)
+			os.close(report)
+			report = os.open("report", os.O_RDWR)
+			assert_equal((size, os.pread(report, 2, size - 1)), (size, b"\0"))`)
 }
 
 func TestFIFOOpensWithoutALookupAndKeepsItsHandleAcrossLeases(t *testing.T) {

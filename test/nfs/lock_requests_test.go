@@ -111,9 +111,14 @@ func TestAbandonedWaiterDoesNotEndTheLockOfItsSuccessor(t *testing.T) {
 	successor := h.startProcess()
 	successor.runSource(`lock = os.open("lock", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)`)
 	h.runSource(abandonLockRequest)
-	require.NoError(t, unix.Flock(int(local.Fd()), unix.LOCK_UN))
+	isSent := h.PauseAt([]byte{0, 0, 0, byte(nfsv4.OP_LOCK), 0, 0, 0, byte(nfsv4.WRITEW_LT), 0, 0, 0, 0})
 	// The sleep exceeds the time for which the server keeps a grant that no request claims.
-	successor.runSource(`fcntl.flock(lock, fcntl.LOCK_EX); time.sleep(3)`)
+	await := successor.startSource(`fcntl.flock(lock, fcntl.LOCK_EX); time.sleep(3)`)
+	<-isSent
+	h.Resume()
+	h.runSource(`os.listdir()`)
+	require.NoError(t, unix.Flock(int(local.Fd()), unix.LOCK_UN))
+	await()
 	require.ErrorIs(t, unix.Flock(int(local.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
 }
 

@@ -378,7 +378,7 @@ func (c *openCall) canStartFrom(stat *model.Stat) bool {
 }
 
 func (c *openCall) joinView(file *openFile, joined *view) error {
-	if !joined.getMode().hasWrite() {
+	if c.isReopen && !joined.getMode().hasWrite() {
 		c.client.refreshView(joined)
 	}
 	opened, err := joined.file.Reopen(c.user.getCaller(), c.makeOpenOptions())

@@ -4,6 +4,7 @@ import (
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // readHeaderBytes is the size of the results of a READ without its data.
@@ -59,6 +60,9 @@ func (c *compound) appendView(v *view, arguments *nfsv4.Read4args) error {
 			return errIO
 		}
 		replacementCount := v.file.GetStatus().Advances.Replacements
+		if arguments.Offset+uint64(arguments.Count) >= v.file.GetStat().Size {
+			v.settleTime.Store(int64(clock.Now() + readSettleDelay))
+		}
 		err := c.appendContent(v.file, arguments)
 		if err != nil || v.file.GetStatus().Advances.Replacements == replacementCount {
 			return err

@@ -85,12 +85,7 @@ func (c *openCall) reclaimOpen() (err error) {
 	}
 	v := &view{handle: handle}
 	v.usage.isReclaimed = true
-	if stored := t.storedViews[handle]; stored != nil && stored.MergesAppends {
-		v.lag.isOutdated.Store(true)
-		v.lag.mergesAppends.Store(true)
-		v.lag.readableOffset.Store(stored.ReadableOffset)
-		v.lag.isTruncated = true
-	}
+	v.restoreLag(t.storedViews[handle])
 	err = c.continueView(t, v)
 	if isTimeout(err) {
 		return errDelay
@@ -139,6 +134,7 @@ func (c *openCall) continueView(t *takeover, v *view) error {
 		return errStale
 	}
 	v.file = opened
+	v.usage.hasAppended = c.mode == writeMode && stat.Revision > v.handle.revision
 	if c.mode.hasWrite() && !v.isUnverified.Load() { // The shard soon forgets the result of the save.
 		_ = c.client.storePublication(v) // Without a record a takeover is still safe.
 	}
@@ -168,6 +164,15 @@ func (c *openCall) restoreView(t *takeover, v *view, remains *session.Remains) e
 		t.returnRemains(remains, !isTimeout(err))
 		return err
 	}
+	v.restoreDraft(restored, remains)
+	// The draft lists the files whose locks its author held, which a rewrite can have preceded.
+	isGuarded := !v.draft.isRewrite && (restored.GetStatus().HasWrites || restored.GetStat().Revision > 0)
+	c.client.setCommitted(v, isGuarded)
+	return nil
+}
+
+// restoreDraft gives v the content restored, which has remains.
+func (v *view) restoreDraft(restored *session.File, remains *session.Remains) {
 	v.file, v.draft = restored, draft{isEdit: true, isRewrite: true, sequence: restoredSequence}
 	if remains.Draft != nil {
 		request := &remains.Draft.Request
@@ -179,9 +184,17 @@ func (c *openCall) restoreView(t *takeover, v *view, remains *session.Remains) e
 			v.draft.isEdit = false
 			v.draft.appended = model.Ranges[bool]{{Start: request.BaseSize, End: request.Size, Value: true}}
 		}
-		c.client.setCommitted(v, !request.IsRewrite && (len(request.Writes) > 0 || request.Base > 0))
 	}
-	return nil
+}
+
+// restoreLag gives v what stored, which may be nil, says of its appends.
+func (v *view) restoreLag(stored *protocol.StoredView) {
+	if stored != nil && stored.MergesAppends {
+		v.lag.isOutdated.Store(true)
+		v.lag.mergesAppends.Store(true)
+		v.lag.readableOffset.Store(stored.ReadableOffset)
+		v.lag.isTruncated = true
+	}
 }
 
 // reclaimLock gives l what the lease has of lock. It requires the mutex of the openFile.

@@ -225,6 +225,7 @@ func (c *client) sendStoredViews(request *protocol.StoreViewsRequest, records ma
 func (c *openCall) restoreStoredView(stored *protocol.StoredView, v *view) (err error) {
 	restored := c.client.core.RestoreReader(c.user.getCaller(), stored.File, stored.Snapshot)
 	defer restored.Close()
+	v.usage.hasAppended = c.mode == writeMode && stored.Snapshot.Stat.Revision > v.handle.revision
 	v.file, err = restored.Reopen(c.user.getCaller(), c.makeOpenOptions())
 	return err
 }

@@ -176,7 +176,7 @@ func (c *compound) finishTakeover(t *takeover) (err error) {
 		var publishErr error
 		switch key := makeOpenKey(c.client.hostName, remains.GetFileRef().Location.Name); {
 		case !isLeftByOpen(remains) || !c.wasInterrupted(key):
-			publishErr = c.publishRemains(remains)
+			publishErr = c.publishRemains(t, remains)
 		case remains.Draft == nil:
 			c.client.keepCreation(remains)
 		default:
@@ -213,13 +213,23 @@ func preferTimeout(first, second error) error {
 	return cmp.Or(first, second)
 }
 
-func (c *compound) publishRemains(remains session.Remains) error {
+func (c *compound) publishRemains(t *takeover, remains session.Remains) error {
 	restored, err := c.client.core.RestoreFile(c.user.getCaller(), remains, session.OpenOptions{})
 	if err != nil {
 		return err
 	}
 	defer restored.Close()
-	return restored.PublishDraft(c.user.getCaller())
+	v := &view{handle: fileHandle{inode: remains.GetFileRef().Inode}}
+	v.mode.Store(uint32(writeMode))
+	for handle, stored := range t.storedViews {
+		if remains.Draft != nil && session.HasLabel(remains.Draft.Request.DraftID, makeDraftLabel(handle)) {
+			v.handle = handle
+			v.restoreLag(stored)
+		}
+	}
+	v.restoreDraft(restored, &remains)
+	defer c.client.unlockFile(c.client.lockFile(v.handle.inode))
+	return c.publishView(v)
 }
 
 // publishRestoredViews publishes the drafts whose writers have all closed, and those that the end of an exclusive lock

@@ -4,11 +4,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // A client has one page cache for each file handle, and opens a file by the handle that it has cached for the name.
@@ -53,6 +55,8 @@ type view struct {
 	isUnverified atomic.Bool
 	// isChanging is set during a write or a change of the size, before the handle of the core shows that.
 	isChanging atomic.Bool
+	// settleTime, on clock.Now, is readSettleDelay after the last READ that reached the end.
+	settleTime atomic.Int64
 	// The mutex of the openFile guards these. hasOnlyLockedEdits describes the revisions since that of a
 	// reclaimed handle.
 	hasOnlyLockedEdits bool
@@ -106,10 +110,10 @@ func (v *view) accepts(call *openCall, truncates bool, newest *model.Stat) bool 
 	mode, stat, isNeverSaved := call.mode, v.file.GetStat(), newest.Revision == 0
 	switch {
 	case mode == readMode:
-		// A lock advances the whole view, so users share none.
+		// A lock advances the whole view, so users share none. No open advances it: see readSettleDelay.
 		hasOtherUser := slices.ContainsFunc(v.opens, func(open *openState) bool { return open.uid != call.user.uid })
 		return isNeverSaved ||
-			!hasOtherUser && !v.getMode().hasWrite() && !v.file.GetStatus().IsDirty && newest.AppendBase <= stat.Revision
+			!hasOtherUser && !v.getMode().hasWrite() && !v.file.GetStatus().IsDirty && stat.Revision >= newest.Revision
 	case mode == readWriteMode && v.getMode() == readWriteMode:
 		return true // SQLite needs the connections of a process to share their cache and their locks.
 	case !v.getMode().hasWrite(), truncates, stat.Revision < newest.Revision:
@@ -199,14 +203,25 @@ func (c *client) findView(handle fileHandle) *view {
 	return findView(c.listViews(handle.inode), handle)
 }
 
+// readSettleDelay lets a read call copy the last page of a view before that grows. Linux pads the page with zeros, and
+// a call in progress returns those if the stat of another process raises the size.
+const readSettleDelay = 100 * time.Millisecond
+
 // refreshView learns the attributes of the file of v, and lets readers follow its appends. A client with a writer
 // would not notice that its last page has grown.
 func (c *client) refreshView(v *view) {
 	if v.getMode().hasWrite() {
 		_, _ = c.core.GetStat(v.file.GetFileRef()) // The content of v needs no gateway.
-	} else {
-		_ = v.file.Refresh(session.Caller{}) // never fails
+		return
 	}
+	if settleTime := time.Duration(v.settleTime.Load()); clock.Now() < settleTime {
+		newest, err := c.core.GetStat(v.file.GetFileRef())
+		if err != nil || newest.Revision <= v.file.GetStat().Revision {
+			return
+		}
+		time.Sleep(settleTime - clock.Now())
+	}
+	_ = v.file.Refresh(session.Caller{}) // never fails
 }
 
 // findShownView returns the view that a lookup of the file with newest describes, or nil.

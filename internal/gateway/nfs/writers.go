@@ -23,6 +23,9 @@ func (o *openState) recordWriter(call *openCall) {
 	w := &o.writers
 	w.count++
 	w.isCloseHidden, w.mayTruncate = o.getStrongestMode() >= call.mode, call.mode == readWriteMode || call.isReopen
+	if call.isReclaim && o.view.isLog() { // It stands for any number of descriptors.
+		w.count, w.isCloseHidden = w.count+1, true
+	}
 	if call.mode == writeMode && !call.isReopen {
 		w.unprovenCount++
 	}
