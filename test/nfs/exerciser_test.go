@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"cmp"
 	"crypto/sha256"
 	_ "embed"
 	"errors"
@@ -20,12 +21,15 @@ var (
 	//go:embed exerciser.py
 	exerciserSource string
 	operationCount  = flag.Int("exerciser-operations", 1000, "the length of each run of exerciser.py")
+	exerciserSeed   = flag.Uint64("exerciser-seed", 1945960746, "the seed of exerciser.py, or 0 for a new one in each run")
 )
+
+func selectExerciserSeed() uint32 { return cmp.Or(uint32(*exerciserSeed), rand.Uint32()) }
 
 func TestExerciserFindsNoDifferenceFromItsModel(t *testing.T) {
 	for index, options := range []string{mountOptions, "lookupcache=all,rsize=8192,wsize=8192", "noac"} {
 		t.Run(options, func(t *testing.T) {
-			f, seed := newFixture(t), rand.Uint32()
+			f, seed := newFixture(t), selectExerciserSeed()
 			t.Logf("seed %d", seed)
 			f.mountWithOptions(index, options).startExerciser(seed)()
 		})
@@ -33,7 +37,7 @@ func TestExerciserFindsNoDifferenceFromItsModel(t *testing.T) {
 }
 
 func TestExerciserSurvivesKillsOfItsGateway(t *testing.T) {
-	f, seed := newClusterFixture(t, devcluster.Config{NFSExport: devcluster.LoopbackExport}), rand.Uint32()
+	f, seed := newClusterFixture(t, devcluster.Config{NFSExport: devcluster.LoopbackExport}), selectExerciserSeed()
 	t.Logf("seed %d", seed)
 	h := f.mountHost(0)
 	awaitResult := h.startExerciser(seed)

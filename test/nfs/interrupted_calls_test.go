@@ -129,8 +129,7 @@ func TestRetransmissionOfARunningRequestGetsItsReply(t *testing.T) {
 	}
 }
 
-// Linux sends a CLOSE after its close has returned if a read-ahead is in progress, and so beside the next OPEN. No
-// lookup waits for the close of a draft without writes.
+// Linux sends a CLOSE after its close has returned if a read-ahead is in progress, and so beside the next OPEN.
 func TestOpenBesideACloseHasWhatThatPublishes(t *testing.T) {
 	f := newFixture(t)
 	f.writeFile("report", "")

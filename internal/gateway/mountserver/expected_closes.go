@@ -167,5 +167,5 @@ func (c *call) isNFSHost() bool { return c.identity.NodeID != 0 }
 // mayPrecedeClose reports whether a close can follow request without the host's program waiting for it. That of a lock
 // holder follows an unlock, which the program does wait for.
 func (c *call) mayPrecedeClose(request *protocol.SaveRequest) bool {
-	return c.isNFSHost() && request.Stage && len(request.Writes) > 0 && !request.Locked
+	return c.isNFSHost() && request.Stage && request.Size > 0 && !request.Locked
 }

@@ -2,12 +2,14 @@ package nfs
 
 import (
 	"context"
+	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/nfs/oncrpc"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -43,6 +45,18 @@ func (c *client) flushCloses(ctx context.Context, inode model.InodeID) error {
 	c.server.mutex.Unlock()
 	if !isServed || !c.hasFinishedTakeover.Load() || len(connections) > 0 && !c.sendCallback() {
 		return errHostSilent
+	}
+	// A read-ahead keeps its descriptor open, so the CLOSE can follow its reply instead of the commit.
+	var settleTime time.Duration
+	for _, v := range c.listViews(inode) {
+		if v.getMode() == readWriteMode {
+			settleTime = max(settleTime, v.getSettleTime())
+		}
+	}
+	if delay := settleTime - clock.Now(); delay > 0 && len(connections) > 0 {
+		if clock.Sleep(ctx, delay) != nil || !c.sendCallback() {
+			return errHostSilent
+		}
 	}
 	for _, conn := range connections {
 		err := conn.AwaitCalls(ctx, hasClose)

@@ -60,10 +60,9 @@ func (c *compound) appendView(v *view, arguments *nfsv4.Read4args) error {
 			return errIO
 		}
 		replacementCount := v.file.GetStatus().Advances.Replacements
-		if arguments.Offset+uint64(arguments.Count) >= v.file.GetStat().Size {
-			v.settleTime.Store(int64(clock.Now() + readSettleDelay))
-		}
+		v.readTime.Store(int64(clock.Now()))
 		err := c.appendContent(v.file, arguments)
+		v.readTime.Store(int64(clock.Now()))
 		if err != nil || v.file.GetStatus().Advances.Replacements == replacementCount {
 			return err
 		}

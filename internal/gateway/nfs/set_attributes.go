@@ -2,6 +2,7 @@ package nfs
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"strconv"
 	"syscall"
@@ -116,6 +117,10 @@ func (c *compound) setAttributes(arguments *nfsv4.Setattr4args) error {
 		err = c.changeContent(arguments.Stateid, func(v *view, open *openState) error {
 			return c.resizeView(v, open, *change.size, isOpening)
 		})
+		v := c.client.findView(c.current.handle)
+		if isOpening && errors.Is(err, errIO) && v != nil && v.getContent() == nil {
+			return c.client.refuseHandle(v.handle, 1) // A takeover has lost the view, and Linux can repeat the open.
+		}
 		if !change.hasExplicitTime { // The publication of the size sets the time.
 			change.mask &^= protocol.SetModifyTime
 		}

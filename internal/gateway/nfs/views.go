@@ -55,8 +55,8 @@ type view struct {
 	isUnverified atomic.Bool
 	// isChanging is set during a write or a change of the size, before the handle of the core shows that.
 	isChanging atomic.Bool
-	// settleTime, on clock.Now, is readSettleDelay after the last READ that reached the end.
-	settleTime atomic.Int64
+	// readTime, on clock.Now, is that of the start or the end of the last READ.
+	readTime atomic.Int64
 	// The mutex of the openFile guards these. hasOnlyLockedEdits describes the revisions since that of a
 	// reclaimed handle.
 	hasOnlyLockedEdits bool
@@ -207,6 +207,8 @@ func (c *client) findView(handle fileHandle) *view {
 // a call in progress returns those if the stat of another process raises the size.
 const readSettleDelay = 100 * time.Millisecond
 
+func (v *view) getSettleTime() time.Duration { return time.Duration(v.readTime.Load()) + readSettleDelay }
+
 // refreshView learns the attributes of the file of v, and lets readers follow its appends. A client with a writer
 // would not notice that its last page has grown.
 func (c *client) refreshView(v *view) {
@@ -214,7 +216,7 @@ func (c *client) refreshView(v *view) {
 		_, _ = c.core.GetStat(v.file.GetFileRef()) // The content of v needs no gateway.
 		return
 	}
-	if settleTime := time.Duration(v.settleTime.Load()); clock.Now() < settleTime {
+	if settleTime := v.getSettleTime(); clock.Now() < settleTime {
 		newest, err := c.core.GetStat(v.file.GetFileRef())
 		if err != nil || newest.Revision <= v.file.GetStat().Revision {
 			return

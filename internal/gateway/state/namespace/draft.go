@@ -127,16 +127,17 @@ func stageDraft(txn *statemachine.Txn, command *SaveCommand, entry *Entry, end *
 		}
 	}
 	kv.SetRecord(txn, makeDraftKey(end.Epoch, end.DraftID), draft)
-	if entry != nil && draft.mayPrecedeClose(txn) { // No page may answer an open in place of the leader.
+	// No page may answer an open in place of the leader.
+	if entry != nil && draft.mayPrecedeClose(txn) && (len(draft.WriteBounds) > 0 || txn.ClusterVersion >= 5) {
 		recordEntryChange(txn, entry)
 	}
 	return nil
 }
 
-// mayPrecedeClose reports whether d has writes of an NFS host that held no lock. Its close can then have returned.
+// mayPrecedeClose reports whether d has content of an NFS host that held no lock. Its close can then have returned.
 func (d *StagedDraft) mayPrecedeClose(reader kv.Reader) bool {
 	lease := GetLease(reader, d.Command.Request.ID.Epoch)
-	return lease != nil && lease.IsClaimed && len(d.WriteBounds) > 0 && !d.Command.Request.Locked
+	return lease != nil && lease.IsClaimed && d.Command.Request.Size > 0 && !d.Command.Request.Locked
 }
 
 // VisitExpectedCloses visits the file of each draft that can precede a close.
