@@ -114,3 +114,34 @@ func TestOpenAtANewLeaderWaitsForADelayedClose(t *testing.T) {
 	awaitClose()
 	f.requireContent("synced", "old")
 }
+
+// Linux flushes nothing at either call. The link holds the close, so that the open precedes it.
+func TestOpenWaitsForTheCloseAfterAnUnlockOrARename(t *testing.T) {
+	for name, source := range map[string]string{
+		"unlock": `
+		lock = open_rewrite("lock")
+		fcntl.flock(lock, fcntl.LOCK_EX)
+		report = open_rewrite("report")
+		os.write(report, b"new")
+		fcntl.flock(lock, fcntl.LOCK_UN)`,
+		"rename": `
+		report = open_rewrite("temporary")
+		os.write(report, b"new")
+		os.rename("temporary", "report")`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.writeFile("report", "old")
+			h, startTime := f.mountHost(0), time.Now()
+			isHeld := h.PauseAt([]byte{0, 0, 0, 3, 'n', 'e', 'w', 0})
+			awaitClose := h.startSource(defineOpens + source + "\n\t\tos.close(report)")
+			<-isHeld
+			defer time.AfterFunc(networkDelay, h.Resume).Stop()
+			err := f.checkContent("report", "new")
+			awaitClose()
+			if time.Since(startTime) < 5*time.Second { // A round proves nothing if the machine delays its CLOSE further.
+				require.NoError(t, err)
+			}
+		})
+	}
+}

@@ -79,3 +79,21 @@ func TestExportLimitsItsClients(t *testing.T) {
 	require.ErrorContains(t, err, "the call was denied")
 	require.Contains(t, f.cluster.Gateways[1].ReadLogTail(100), "no --nfs-export lists address 127.0.0.1")
 }
+
+func TestTakeoverSucceedsWhileThePrefixHasNoKey(t *testing.T) {
+	f := newClusterFixture(t, devcluster.Config{NFSExport: devcluster.LoopbackExport})
+	ctx, owner := t.Context(), nfsv4.ClientOwner4{CoOwnerid: []byte(f.name)}
+	earlier := f.moveClient(nil, owner, 0)
+	address := f.restartWithExport("127.0.0.1 any-port no-root-squash prefix=" + f.name + "/inbox")
+	_, err := nfsclient.Connect(ctx, address)
+	requireStatus(t, nfsv4.NFS4ERR_SERVERFAULT, err)
+
+	later := f.moveClient(earlier, owner, 1)
+	creation := nfsv4.Create4args{Objtype: &nfsv4.Createtype4_NF4DIR{}, Objname: "result"}
+	_, err = later.Call(ctx, nfsclient.PutHandle(nil), &nfsv4.NfsArgop4_OP_CREATE{Opcreate: creation})
+	require.NoError(t, err)
+	f.waitUntil(func() error {
+		_, err := os.Stat(f.getPath("inbox/result"))
+		return err
+	})
+}

@@ -68,7 +68,7 @@ type SaveRequest struct {
 	// Abandon says that the host will not save: its create or Provisional save is settled as if the lease had ended.
 	Abandon bool
 	// MayStayOpen says that the close behind a Provisional save may not be the last one. The save is
-	// then discarded if the lease ends while the host holds a lock.
+	// then discarded if the lease ends while the host holds a lock. With Stage, lookups wait for the close.
 	MayStayOpen bool
 	// Resume, if not 0, publishes nothing. It moves a never-saved file from that ended lease to the one of ID.
 	Resume model.LeaseEpoch

@@ -40,6 +40,14 @@ func (h *Handle) MarkLost() {
 	}
 }
 
+// RequireStage makes the next staging send h, even if it has only truncated an empty file.
+func (h *Handle) RequireStage() {
+	if h.isRewriting && h.canChange() {
+		h.kind, h.state = max(h.kind, Resized), Dirty
+	}
+	h.isStaged = false
+}
+
 // DropBytesBelow makes the base of h read as zeros below offset. Only an append may save h afterwards.
 func (h *Handle) DropBytesBelow(offset uint64) {
 	if h.state != Saving {

@@ -107,6 +107,15 @@ func (f *File) PublishCopy(caller Caller, isEdit bool) error {
 	})
 }
 
+// StageBeforeClose is StageDraft that also makes the lookups of the file wait for its close, even if f is empty.
+func (f *File) StageBeforeClose(caller Caller) error {
+	f.session.mutex.Lock()
+	f.handle.RequireStage()
+	f.handle.finishChange()
+	f.session.mutex.Unlock()
+	return f.saveFor(&saveOptions{mode: stageMode, caller: caller, mayStayOpen: true})
+}
+
 // publishAfter calls prepare before a publication, and finish after its success, both under the turn.
 func (f *File) publishAfter(caller Caller, prepare, finish func()) error {
 	s, h := f.session, f.handle

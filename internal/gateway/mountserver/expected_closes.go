@@ -37,6 +37,8 @@ type expectedClose struct {
 	commitTime time.Duration
 	timer      *time.Timer
 	probe      sync.Once
+	// isAnnounced means that the host has asked for the wait, which its further commits therefore do not end.
+	isAnnounced bool
 	// isSaving means that only the end of the save ends the wait.
 	isSaving atomic.Bool
 	// ctx lasts until end, which can be called more than once.
@@ -44,19 +46,36 @@ type expectedClose struct {
 	end func()
 }
 
+// findClose returns nil unless the close of the file with key is expected.
+func (e *expectedCloses) findClose(key any) *expectedClose {
+	value, _ := e.Load(key)
+	expected, _ := value.(*expectedClose)
+	return expected
+}
+
+// isExpectedUnderOtherName reports whether the writer of the file with stat can have used another name than location.
+func (e *expectedCloses) isExpectedUnderOtherName(location model.Location, stat *model.Stat) bool {
+	expected := e.findClose(stat.Inode)
+	return stat.ExtraLinkCount > 0 || expected != nil && expected.file.Location != location
+}
+
 // inheritExpectedCloses precedes the service of t. Any draft that an earlier leader has staged can await its CLOSE.
 func (s *Server) inheritExpectedCloses(ctx context.Context, t *term) error {
 	return t.leader.Read(ctx, func(view *statemachine.View) {
 		namespace.VisitExpectedCloses(view, func(host string, file model.FileRef) {
-			s.expectClose(&t.closes, pki.Identity{Name: host}, file)
+			s.expectClose(&t.closes, pki.Identity{Name: host}, file, false)
 		})
 	})
 }
 
 // expectClose follows the staging of a draft of file by host.
-func (s *Server) expectClose(e *expectedCloses, host pki.Identity, file model.FileRef) {
+func (s *Server) expectClose(e *expectedCloses, host pki.Identity, file model.FileRef, isAnnounced bool) {
+	if previous := e.findClose(file.Inode); previous != nil && previous.isAnnounced && previous.host == host.Name {
+		return
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	added := &expectedClose{host: host.Name, file: file, router: s.Node.Router(), commitTime: clock.Now(), ctx: ctx}
+	added.isAnnounced = isAnnounced
 	added.node.Store(host.NodeID)
 	added.end = func() {
 		e.CompareAndDelete(file.Location, added)
@@ -71,9 +90,8 @@ func (s *Server) expectClose(e *expectedCloses, host pki.Identity, file model.Fi
 
 // beginSave precedes request. The lookups that wait for it go on when it has applied, since the host can repeat it.
 func (c *call) beginSave(request *protocol.SaveRequest) (endSave func(hasApplied bool)) {
-	value, _ := c.term.closes.Load(request.File.Inode)
-	expected, isExpected := value.(*expectedClose)
-	if !isExpected || expected.host != c.identity.Name {
+	expected := c.term.closes.findClose(request.File.Inode)
+	if expected == nil || expected.host != c.identity.Name || expected.isAnnounced && request.Stage {
 		return func(bool) {}
 	}
 	expected.isSaving.Store(true)
@@ -118,9 +136,7 @@ func (e *expectedCloses) isExpectedIn(directory model.InodeID) bool {
 
 // awaitClose precedes a read of the file with key, unless exemptHost is the one that may be closing it.
 func (e *expectedCloses) awaitClose(ctx context.Context, key any, exemptHost string) {
-	value, _ := e.Load(key)
-	expected, isExpected := value.(*expectedClose)
-	if isExpected && expected.host != exemptHost {
+	if expected := e.findClose(key); expected != nil && expected.host != exemptHost {
 		expected.probe.Do(expected.startProbes)
 		select {
 		case <-expected.ctx.Done():
@@ -167,5 +183,5 @@ func (c *call) isNFSHost() bool { return c.identity.NodeID != 0 }
 // mayPrecedeClose reports whether a close can follow request without the host's program waiting for it. That of a lock
 // holder follows an unlock, which the program does wait for.
 func (c *call) mayPrecedeClose(request *protocol.SaveRequest) bool {
-	return c.isNFSHost() && request.Stage && request.Size > 0 && !request.Locked
+	return c.isNFSHost() && request.Stage && (request.Size > 0 || request.MayStayOpen) && !request.Locked
 }

@@ -41,7 +41,7 @@ func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) 
 
 func (c *call) describeName(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
 	result, err := c.findEntry(ctx, request.Location, request.CheckBucket, request.Content)
-	if err == nil && result.Reply.Snapshot.Stat.ExtraLinkCount > 0 { // A writer can have used another name.
+	if err == nil && c.term.closes.isExpectedUnderOtherName(request.Location, &result.Reply.Snapshot.Stat) {
 		c.awaitCloseForLookup(ctx, result.Reply.Snapshot.Stat.Inode, request.Content)
 		result, err = c.findEntry(ctx, request.Location, false, request.Content)
 	}

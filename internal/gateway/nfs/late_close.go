@@ -2,6 +2,7 @@ package nfs
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -16,6 +17,37 @@ import (
 )
 
 var errHostSilent = status.Errorf(status.Unavailable, "the NFS host has not answered a callback")
+
+// closeTimeout bounds the wait of other opens after expectClose. They then get the previous revision.
+const closeTimeout = 5 * time.Second
+
+// expectClose precedes a call after which other programs would have the content of v, had the host flushed it. Opens of
+// the file wait for the close instead. It requires the mutex of the openFile.
+func (c *compound) expectClose(v *view) {
+	if v.getContent() != nil && v.getMode().hasWrite() &&
+		v.closeDeadline.CompareAndSwap(0, int64(clock.Now()+closeTimeout)) {
+		c.convertError(v.file.StageBeforeClose(c.user.getCaller())) // The next write or close reports the error.
+	}
+}
+
+// expectCreatorClose precedes the rename of the file with stat. Linux flushes nothing within one directory. With
+// hasTarget, the core would publish the empty file, after which the cached writes would pass for appends.
+func (c *compound) expectCreatorClose(stat *model.Stat, hasTarget bool) {
+	if stat.Kind != model.KindFile || stat.Revision != 0 {
+		return
+	}
+	file := c.client.lockFile(stat.Inode)
+	defer c.client.unlockFile(file)
+	for _, v := range file.views {
+		isBareCreate := v.getContent() != nil && v.getMode().hasWrite() && v.file.GetStat().Size == 0
+		if !isBareCreate || !v.usage.hasOverwritten || v.file.GetOpener() != c.user.getCaller().Actor {
+			continue
+		}
+		if !hasTarget || c.publishOpenView(v) == nil && c.beginRewrite(v) == nil { // The rename reports an error.
+			c.expectClose(v)
+		}
+	}
+}
 
 // flushCloses is mountrpc.FlushCloses. s is nil if the gateway has no export.
 func (s *Server) flushCloses(
@@ -43,7 +75,10 @@ func (c *client) flushCloses(ctx context.Context, inode model.InodeID) error {
 	}
 	isServed := c.isConfirmed && len(c.sessions) > 0
 	c.server.mutex.Unlock()
-	if !isServed || !c.hasFinishedTakeover.Load() || len(connections) > 0 && !c.sendCallback() {
+	isCloseDue := slices.ContainsFunc(c.listViews(inode), func(v *view) bool {
+		return int64(clock.Now()) < v.closeDeadline.Load()
+	})
+	if isCloseDue || !isServed || !c.hasFinishedTakeover.Load() || len(connections) > 0 && !c.sendCallback() {
 		return errHostSilent
 	}
 	// A read-ahead keeps its descriptor open, so the CLOSE can follow its reply instead of the commit.

@@ -140,6 +140,7 @@ func (c *compound) renameEntry(arguments *nfsv4.Rename4args) error {
 	var changeTime int64
 	switch {
 	case !isSillyRename(&source, &target):
+		c.expectCreatorClose(source.stat, target.stat != nil)
 		changeTime, err = c.client.core.RenameEntry(c.user.getCaller(), &protocol.RenameRequest{
 			Source: source.location, Target: target.location,
 			RequiredSourceOwner: source.requiredOwner, RequiredTargetOwner: target.requiredOwner, CallID: c.callID,

@@ -299,7 +299,8 @@ func (c *openCall) createFile(location model.Location) error {
 	}
 	defer c.client.unlockFile(file)
 	handle := numberHandle(file.views, c.client.makeHandle(location, &stat))
-	return c.finishOpen(file, &view{handle: handle, file: opened}, opened, true)
+	created := &view{handle: handle, file: opened, usage: usage{hasOverwritten: c.isExclusive}}
+	return c.finishOpen(file, created, opened, true)
 }
 
 // openHandle opens the current file handle if its name still has the file, and its view suits the open.
@@ -527,7 +528,7 @@ func (c *compound) closeFile(id nfsv4.Stateid4) error {
 	v := open.view
 	v.opens = slices.DeleteFunc(v.opens, func(other *openState) bool { return other == open })
 	if len(v.opens) == 0 {
-		c.client.setCommitted(v, false)
+		c.client.forgetDraft(v)
 		c.client.setViews(file,
 			slices.DeleteFunc(slices.Clone(file.views), func(other *view) bool { return other == v }))
 	}

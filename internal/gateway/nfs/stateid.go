@@ -38,8 +38,9 @@ type openTable struct {
 	files      map[model.InodeID]*openFile
 	states     map[stateKey]*state
 	stateCount uint64
-	// committedViews has the views whose durable changes an unlock of another file can publish.
-	committedViews map[*view]struct{}
+	// committedViews has the views whose durable changes an unlock of another file can publish. rewrittenViews has
+	// those with an unpublished rewrite, committed or not.
+	committedViews, rewrittenViews map[*view]struct{}
 	// lostLockCounts has, by uid, the number of opens whose locks the user could not reclaim.
 	lostLockCounts map[uint32]int
 }
@@ -47,7 +48,7 @@ type openTable struct {
 func newOpenTable() openTable {
 	return openTable{
 		files: map[model.InodeID]*openFile{}, states: map[stateKey]*state{},
-		committedViews: map[*view]struct{}{}, lostLockCounts: map[uint32]int{},
+		committedViews: map[*view]struct{}{}, rewrittenViews: map[*view]struct{}{}, lostLockCounts: map[uint32]int{},
 	}
 }
 

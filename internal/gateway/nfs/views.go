@@ -57,6 +57,8 @@ type view struct {
 	isChanging atomic.Bool
 	// readTime, on clock.Now, is that of the start or the end of the last READ.
 	readTime atomic.Int64
+	// closeDeadline, on clock.Now, is 0 unless expectClose has been called for the draft.
+	closeDeadline atomic.Int64
 	// The mutex of the openFile guards these. hasOnlyLockedEdits describes the revisions since that of a
 	// reclaimed handle.
 	hasOnlyLockedEdits bool
@@ -69,7 +71,8 @@ type view struct {
 
 // usage is what the requests have shown of the writers of a view. The mutex of the openFile guards it.
 type usage struct {
-	// hasAppended means that an append has been published. hasOverwritten is set by any rewrite or edit in place.
+	// hasAppended means that an append has been published. hasOverwritten is set by any rewrite or edit in place,
+	// and by an exclusive create.
 	hasAppended, hasOverwritten bool
 	// lacksCreate means that the first open is known to have no O_CREAT, as that of cp.
 	lacksCreate bool
@@ -207,7 +210,9 @@ func (c *client) findView(handle fileHandle) *view {
 // a call in progress returns those if the stat of another process raises the size.
 const readSettleDelay = 100 * time.Millisecond
 
-func (v *view) getSettleTime() time.Duration { return time.Duration(v.readTime.Load()) + readSettleDelay }
+func (v *view) getSettleTime() time.Duration {
+	return time.Duration(v.readTime.Load()) + readSettleDelay
+}
 
 // refreshView learns the attributes of the file of v, and lets readers follow its appends. A client with a writer
 // would not notice that its last page has grown.

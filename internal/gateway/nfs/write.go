@@ -79,6 +79,17 @@ func (c *client) recordRewrite(v *view, writer *user) {
 	v.draft.isEdit, v.draft.isRewrite, v.draft.hasTruncation = true, true, true
 	// The truncation of an empty file leaves the handle of the core clean.
 	v.usage.hasOverwritten, v.usage.mayBeRewrite = true, !v.file.GetStatus().IsDirty
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.rewrittenViews[v] = struct{}{}
+}
+
+// forgetDraft precedes the publication of the draft of v, or follows the last close of v.
+func (c *client) forgetDraft(v *view) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.committedViews, v)
+	delete(c.rewrittenViews, v)
 }
 
 func (c *client) setCommitted(v *view, isCommitted bool) {
@@ -373,7 +384,8 @@ func (c *compound) commitView(v *view) error {
 }
 
 func (c *compound) publishView(v *view) error {
-	c.client.setCommitted(v, false)
+	c.client.forgetDraft(v)
+	defer v.closeDeadline.Store(0)
 	wasDirty, isAppend := v.file.GetStatus().IsDirty, v.isAppending()
 	err := c.saveView(v)
 	if wasDirty {
@@ -402,7 +414,7 @@ func (c *client) getWriteVerifier() uint64 { return c.instanceID + c.failureCoun
 func (c *compound) publishGuardedViews(locked *view, grantSequence uint64) (err error) {
 	owner := c.client
 	owner.mutex.Lock()
-	candidates := slices.Collect(maps.Keys(owner.committedViews))
+	candidates := slices.AppendSeq(slices.Collect(maps.Keys(owner.committedViews)), maps.Keys(owner.rewrittenViews))
 	owner.mutex.Unlock()
 	for _, v := range candidates {
 		if v == locked {
@@ -413,8 +425,12 @@ func (c *compound) publishGuardedViews(locked *view, grantSequence uint64) (err 
 		_, isCommitted := owner.committedViews[v]
 		owner.mutex.Unlock()
 		isGuarded := v.draft.sequence > grantSequence && v.draft.author == model.MakeUser(c.user.uid)
-		if isCommitted && isGuarded && !v.hasExclusiveLock() {
+		switch {
+		case !isGuarded || v.hasExclusiveLock():
+		case isCommitted:
 			err = cmp.Or(err, c.publishOpenView(v))
+		case v.draft.isRewrite && (v.isEditing() || v.usage.mayBeRewrite):
+			c.expectClose(v)
 		}
 		owner.unlockFile(file)
 	}

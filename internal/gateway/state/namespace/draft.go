@@ -136,8 +136,9 @@ func stageDraft(txn *statemachine.Txn, command *SaveCommand, entry *Entry, end *
 
 // mayPrecedeClose reports whether d has content of an NFS host that held no lock. Its close can then have returned.
 func (d *StagedDraft) mayPrecedeClose(reader kv.Reader) bool {
-	lease := GetLease(reader, d.Command.Request.ID.Epoch)
-	return lease != nil && lease.IsClaimed && d.Command.Request.Size > 0 && !d.Command.Request.Locked
+	request := &d.Command.Request
+	lease := GetLease(reader, request.ID.Epoch)
+	return lease != nil && lease.IsClaimed && (request.Size > 0 || request.MayStayOpen) && !request.Locked
 }
 
 // VisitExpectedCloses visits the file of each draft that can precede a close.
