@@ -101,7 +101,8 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 		c.term.writers.recordSave(request.File.Inode, c.conn)
 	}
 	if hasApplied && c.mayPrecedeClose(request) {
-		c.expectClose(&c.term.closes, c.identity, model.FileRef{Location: reply.Location, Inode: request.File.Inode}, request.MayStayOpen)
+		file := model.FileRef{Location: reply.Location, Inode: request.File.Inode}
+		c.expectClose(&c.term.closes, c.identity, file, request.MayStayOpen)
 	}
 	if err == nil && request.Retained > 0 && !request.Provisional {
 		c.cacheSavedBase(ctx, request, reply)

@@ -11,11 +11,11 @@
 //
 // Linux sends CLOSE only when a user has closed all its writable descriptors of a file, and close can return just
 // before that. So after a COMMIT, other opens of an unlocked file wait for its publication, or until the host answers a
-// later callback, for at most one lease. The unlock of another file publishes the edits in place that the same user has
+// later callback, for at most one lease. The unlock of another file publishes the changes that the same user has
 // begun under that lock and made durable, unless their file has an exclusive lock of its own.
 //
-// The server cannot see O_APPEND. A write-only open without O_CREAT and O_TRUNC therefore joins the host's other
-// writers, until one has flushed something other than an append.
+// The server cannot see O_APPEND. A write-only open without O_TRUNC therefore joins the host's other writers if they
+// are or can be appenders. writers.go and siblings.go say what happens to writers that do and do not share a view.
 //
 // # Takeover
 //

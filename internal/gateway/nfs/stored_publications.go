@@ -51,9 +51,6 @@ func (c *client) storeRevision(v *view, isGrant bool) error {
 // storeEnd records that v merges its appends, and that the host has cached content for it. It requires the mutex of the
 // openFile.
 func (c *client) storeEnd(v *view, content model.Snapshot) error {
-	if version.GetActive() < 5 {
-		return nil
-	}
 	stored := &protocol.StoredView{
 		Handle: v.handle.appendFields(nil), File: v.file.GetFileRef(), Snapshot: content,
 		MergesAppends: true, ReadableOffset: v.lag.readableOffset.Load(),
@@ -85,6 +82,9 @@ func (c *client) storeRecord(v *view, stored *protocol.StoredView, isSufficient 
 		s.records.Store(&possible)
 	}
 	records[v.handle] = makeViewRecord(stored)
+	if version.GetActive() < 5 { // After a takeover, the appends of a plain snapshot can become a conflict copy.
+		stored.MergesAppends, stored.ReadableOffset = false, 0
+	}
 	return c.sendStoredViews(&protocol.StoreViewsRequest{Added: []protocol.StoredView{*stored}}, records)
 }
 
