@@ -36,6 +36,7 @@ descriptor = os.open(local + "doc", os.O_WRONLY | os.O_TRUNC)
 os.write(descriptor, b"today")
 require_equal(subprocess.check_output(["cat", local + "doc"], pass_fds=[descriptor]), b"today")
 require_equal(subprocess.check_output(["cat", local + "doc"]), b"yesterday")
+os.set_inheritable(descriptor, True)
 require_equal([read_file(host + "doc") for host in (local, remote)], [b"yesterday"] * 2)
 os.close(descriptor)`)
 }

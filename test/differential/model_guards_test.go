@@ -147,8 +147,7 @@ func (m *model) listGuardedRewrites(held *grant) (rewrites []*handle) {
 			// Is the opener of a descriptor under a lock that another process has taken through it?
 			m.rejectIf(h.opener == held.descriptorOpener && m.threads[held.thread] != h.opener && h.isDirty())
 			if h.openThread == held.thread && (h.base > 0 || h.written != 0) {
-				// Does a lock that two threads have taken guard it?
-				m.rejectIf(h.openTime < held.time && !slices.Contains(held.guarded, h))
+				m.rejectIf(h.openTime < held.time) // Did it begin under the lock that this one has converted?
 				rewrites = append(rewrites, h)
 			}
 		}

@@ -29,7 +29,7 @@
 // had inherited an exclusive lock on the same file. A writable handle advances at its first use by the locking thread.
 // It crosses anything if it has never read, and otherwise neither an object write nor a rewrite that was not saved
 // under that lock. A handle in a rewrite never advances. Each save records the files that its process and their
-// ancestors have locked exclusively, so that readers can decide this.
+// ancestors have locked exclusively, by inode and by name, so that readers can decide this.
 //
 // Threads that hold exclusive locks on parts of one file count as one for the save at an unlock. Holders of different
 // locks may update disjoint bytes of one file, and their saves merge. A lock advances and saves only the handles of its

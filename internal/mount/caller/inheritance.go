@@ -9,8 +9,9 @@ import (
 
 // HasInherited reports whether the program of t has started with a writable descriptor that opener has opened at
 // openTime, a time since boot. That is one of inodes, and isSame accepts it. The program can have closed it since, as
-// in a pipeline, if an ancestor has it without O_CLOEXEC. The opener itself counts without that flag, because a shell
-// runs its last command without a fork. If the mount may not inspect t, each later descendant of opener counts.
+// in a pipeline, if an ancestor has it without O_CLOEXEC. The opener itself counts only for its standard streams,
+// because a shell runs its last command without a fork. If the mount may not inspect t, each later descendant of opener
+// counts.
 func (t Thread) HasInherited(
 	opener Thread, openTime time.Duration, inodes []uint64, isSame func(owner Thread, descriptor int) bool,
 ) bool {
@@ -24,7 +25,10 @@ func (t Thread) HasInherited(
 		live, isInspected := process.findLiveThread(), false
 		for found := range live.readDescriptors() {
 			isInspected = true
-			isPassedOn := found.flags&unix.O_CLOEXEC == 0 || index == 0 && process != opener
+			isPassedOn := found.flags&unix.O_CLOEXEC == 0
+			if index == 0 {
+				isPassedOn = process != opener || found.number <= unix.Stderr
+			}
 			isCandidate := found.flags&unix.O_ACCMODE != unix.O_RDONLY &&
 				(slices.Contains(inodes, found.inode) || found.inode == unknownInode)
 			if isPassedOn && isCandidate && isSame(live, found.number) {
