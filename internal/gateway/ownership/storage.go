@@ -31,18 +31,27 @@ type storedRecord struct {
 	needsRewrite bool
 }
 
-// readRecord costs one HEAD while the current version is that of known, which may be nil.
-func readRecord(ctx context.Context, root *bucket.Client, known *storedRecord) (*storedRecord, error) {
+// readRecord costs one HEAD while the current version is that of known, which may be nil. Otherwise it calls
+// checkRemoval first, so that a removed gateway stops even if it cannot read the versions.
+func readRecord(
+	ctx context.Context, root *bucket.Client, known *storedRecord, checkRemoval func(context.Context) error,
+) (*storedRecord, error) {
+	var current model.ObjectRef
 	object, err := root.Head(ctx, RecordKey, "")
 	switch {
 	case status.Is(err, status.NotFound):
-		return findLatestRecord(ctx, root, model.ObjectRef{}, known)
 	case err != nil:
 		return nil, err
 	case known != nil && known.current == object.ObjectRef:
 		return known, nil
+	default:
+		current = object.ObjectRef
 	}
-	return findLatestRecord(ctx, root, object.ObjectRef, known)
+	err = checkRemoval(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return findLatestRecord(ctx, root, current, known)
 }
 
 // readVersion returns nil if the body of version is no record.

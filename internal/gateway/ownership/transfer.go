@@ -94,7 +94,7 @@ func (w *Watcher) tryTransfer(ctx context.Context, own claim, skipsWait bool) (i
 // RewriteRecord gives the record a new version, so that each gateway repeats Config.CheckRemoval or stops serving.
 func (w *Watcher) RewriteRecord(ctx context.Context) error {
 	for {
-		stored, err := readRecord(ctx, w.root, nil)
+		stored, err := readRecord(ctx, w.root, nil, w.config.CheckRemoval)
 		if err == nil {
 			err = replaceRecord(ctx, w.root, stored, stored.clone())
 		}

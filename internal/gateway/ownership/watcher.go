@@ -140,10 +140,7 @@ func (w *Watcher) refreshRecord(ctx context.Context, own claim) (*storedRecord, 
 	known := w.latest
 	w.mutex.Unlock()
 	readTime := clock.Now()
-	stored, err := readRecord(ctx, w.root, known)
-	if err == nil && stored != known {
-		err = w.config.CheckRemoval(ctx)
-	}
+	stored, err := readRecord(ctx, w.root, known, w.config.CheckRemoval)
 	if err != nil {
 		return nil, err
 	}
