@@ -45,7 +45,8 @@ The following single runs had their data in memory, on 4 cores of a busy machine
 **Three earlier runs with 400 hosts did not finish.** In two, the mounts shared all 4 cores with the gateways, which then
 got a fifth of a core each. Gateways missed their pings, hosts reconnected, and leases expired. One of them failed 2,782 of
 its 2,800 saves. The third had the layout above at a load average of 500, and was stopped after 378 saves in 84 s. Memory
-stayed below 830 MiB where it was read. Whether the previous release does better when so starved was not measured.
+stayed below 830 MiB where it was read. `c57fb860` collapses there too: in the first minute it finished 12 saves,
+against 68 (one run each). That loop, in which a starved process takes a late ping for a dead peer, is still open.
 
 Under the same cap, `bench large-file --size-mib 19074` (20 GB) on one gateway wrote 530 MiB/s, and another host read every
 block back. The gateway reached 892 MiB, and the writing mount 212.
