@@ -43,10 +43,11 @@ os.close(descriptor)`)
 
 func TestKillBeforeTheFirstWriteOfARedirectionLeavesThePreviousRevision(t *testing.T) {
 	f := e2e.UseSharedCluster(t)
-	f.Hosts[0].RunScript("printf old | tee killed finished survived")
+	f.Hosts[0].RunScript("printf old | tee killed finished survived piped")
 	_, err := f.Hosts[0].TryScript(`bash -c 'sh -c "kill -9 \$\$" > killed; exit $?'`)
 	require.ErrorContains(t, err, "exit status 137")
 	f.Hosts[0].RunScript(`bash -c 'sh -c : > finished; :'`)
+	f.Hosts[0].RunScript(`bash -c 'env --default-signal=PIPE yes 2> piped | head -1'`)
 	f.RunPython(`
 import signal
 (killed, killed_writer), (finished, finished_writer) = os.pipe(), os.pipe()
@@ -64,7 +65,7 @@ os.close(finished_writer)
 os.waitpid(opener, 0)
 os.write(killed_writer, b"x")
 os.read(finished, 1)`)
-	f.WaitForTree(e2e.Tree{"killed": "old", "finished": "", "survived": "new"})
+	f.WaitForTree(e2e.Tree{"killed": "old", "finished": "", "piped": "", "survived": "new"})
 }
 
 // dash opens the file of a redirection before its fork.

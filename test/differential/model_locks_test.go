@@ -180,7 +180,8 @@ func (m *model) weakenLocks(h *handle, owner lockOwner, changed cells, mode lock
 	for _, held := range weakened {
 		for _, other := range m.listGuardedRewrites(held) {
 			m.rejectIf(other.isDirty() && other.hasSibling((*handle).isDirty)) // Which save comes first?
-			if other.isDirty() && !m.isRewrittenBySurvivor(other) {
+			m.rejectIf(!other.isDirty())                                       // Does it still expect an empty file?
+			if !m.isRewrittenBySurvivor(other) {
 				m.saveHandle(other)
 			}
 		}

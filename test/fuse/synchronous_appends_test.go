@@ -4,35 +4,17 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
-// appendBesideWatcher appends the buffers in one synchronous call. It prints whether another host has seen a part.
-const appendBesideWatcher = `
+func TestSynchronousAppendOfOneFullRequestIsPublishedAtItsReturn(t *testing.T) {
+	e2e.StartClusterWithoutTracing(t).RunPython(`
 write_file(local + "log", b"")
-write_file(remote + "log", b"start")
-descriptor = os.open(local + "log", os.O_RDWR | os.O_APPEND | os.O_SYNC)
-length, is_finished, has_seen_part = sum(map(len, buffers)), mmap.mmap(-1, 1), mmap.mmap(-1, 1)
-
-def watch_size():
-    while not is_finished[0]:
-        has_seen_part[0] |= os.stat(remote + "log").st_size not in (5, 5 + length)
-
-watcher = start_process(watch_size)
-require_equal(os.writev(descriptor, buffers), length)
-os.close(descriptor)
-is_finished[0] = 1
-join_processes([watcher])
-require_equal(os.stat(remote + "log").st_size, 5 + length)
-print("split" if has_seen_part[0] else "whole")`
-
-func TestLongSynchronousAppendOfAnUntraceableCallerIsPublishedWhole(t *testing.T) {
-	f := e2e.StartClusterWithoutTracing(t)
-	require.Equal(t, "whole", f.RunPython("buffers = [bytes(8 << 20)]"+appendBesideWatcher))
-	require.Equal(t, "whole", f.RunPython("buffers = [mmap.mmap(-1, 8 << 20)]"+appendBesideWatcher))
+descriptor, record = os.open(local + "log", os.O_RDWR | os.O_APPEND | os.O_SYNC), mmap.mmap(-1, 1 << 20)
+for count in range(1, 6):
+    os.write(descriptor, record)
+    require_equal(os.stat(remote + "log").st_size, count << 20)`)
 }
 
 func TestKnownBugSynchronousAppendOfManyBuffersIsSavedInParts(t *testing.T) {

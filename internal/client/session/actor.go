@@ -138,16 +138,18 @@ func (s *Session) listGuardFiles(h *openHandle) (files []model.InodeID) {
 	if s.holderCount <= h.inode.countHolders() {
 		return nil
 	}
-	if s.config.SharesOpens {
-		return h.listLockedFiles(h.listAuthors())
-	}
 	for index, writer := range h.listAuthors() {
 		locked := h.listLockedFiles(s.listLineage(writer))
 		locked = append(locked, s.listOrphanedLockFiles(writer, h.inode)...)
 		isIncomplete := slices.Contains(files, model.UnlistedGuard) || slices.Contains(locked, model.UnlistedGuard)
-		if index == 0 {
+		switch {
+		case index == 0:
 			files = locked
-		} else {
+		case s.config.SharesOpens: // The lock of any writer counts, since they are one.
+			files = append(slices.DeleteFunc(files, func(file model.InodeID) bool {
+				return slices.Contains(locked, file)
+			}), locked...)
+		default:
 			files = slices.DeleteFunc(files, func(file model.InodeID) bool { return !slices.Contains(locked, file) })
 		}
 		if isIncomplete && !slices.Contains(files, model.UnlistedGuard) {

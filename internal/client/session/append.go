@@ -1,7 +1,6 @@
 package session
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -51,9 +50,6 @@ type AppendOptions struct {
 	IsPartial bool
 	// HasKnownLength means that more follows unless the call fails.
 	HasKnownLength bool
-	// IsSynchronous makes a part without HasKnownLength durable, because it can be the last. The call is then probed
-	// at once, and saved when it has ended.
-	IsSynchronous bool
 	// ProbeEnd calls EndAppend as soon as the call has ended, and then returns. It runs without the mutex after 2 s
 	// without a part, and without HasKnownLength once another call waits for the handle. If it is nil, those 2 s end the
 	// call.
@@ -81,17 +77,13 @@ func (f *File) AppendBytes(caller Caller, data []byte, options AppendOptions) er
 		}
 	}
 	err = h.appendPart(caller, data)
-	needsStage := options.IsPartial && options.IsSynchronous && !options.HasKnownLength
-	if err == nil && needsStage {
-		err = h.stagePart(ctx, caller, call)
-	}
 	switch {
 	case err == nil && options.IsPartial:
 		if call == nil {
 			h.beginAppendCall(caller)
 		}
 		h.writing.call.options = options
-		if len(h.turn.waiters) > 0 || needsStage {
+		if len(h.turn.waiters) > 0 {
 			h.probeAppendCall()
 		}
 	case call != nil:
@@ -115,15 +107,6 @@ func (h *openHandle) appendPart(caller Caller, data []byte) error {
 		h.scheduleAppendSave()
 		return h.compactWrites()
 	})
-}
-
-// stagePart makes the parts of a call durable. call is nil for its first. It requires the turn.
-func (h *openHandle) stagePart(ctx context.Context, caller Caller, call *appendCall) error {
-	if call != nil {
-		call.idleCount = -1
-		defer func() { call.idleCount = 0 }()
-	}
-	return h.saveInTurn(ctx, &saveOptions{mode: stageMode, caller: caller})
 }
 
 // EndAppend ends the split call of caller, if it has one.
@@ -180,10 +163,6 @@ func (h *openHandle) endAppendCall(caller Caller) {
 		call.timer.Stop()
 		h.writing.call = nil
 		h.turn.release()
-		if call.options.IsSynchronous && h.writing.timer != nil {
-			h.writing.saveTime = 0
-			h.writing.timer.Reset(0)
-		}
 	}
 }
 

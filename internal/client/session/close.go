@@ -32,6 +32,8 @@ type FlushOptions struct {
 	MayStayOpen func() bool
 	// CanReceiveResult reports whether the caller will see an error. The default is true.
 	CanReceiveResult func() bool
+	// IsTerminated reports whether a signal is known to end the caller before its work is done. The default is false.
+	IsTerminated func() bool
 }
 
 // Flush is the close of one descriptor of f. It publishes only if the caller has written, and it releases the POSIX
@@ -53,7 +55,7 @@ func (f *File) Flush(caller Caller, options FlushOptions) error {
 	if remote.IsOutcomeUnknown(err) && h.hasChanges() {
 		s.closing[h] = s.lockSequence
 	}
-	if failure == unseenCloseFailure { // That informs no task.
+	if failure == unseenCloseFailure && !errors.Is(err, handle.ErrEditLost) { // A losing edit has its conflict copy.
 		return s.finishCall(caller, err)
 	}
 	return h.finishCall(caller, err)
@@ -82,7 +84,8 @@ func (f *File) flush(ctx context.Context, caller Caller, options *FlushOptions) 
 		_ = s.awaitJobs(ctx, makeSaveKey(file))
 	}
 	// A shell opens the file of `cmd > file`, closes a duplicate, and becomes the command.
-	if caller.Actor == h.opener && h.IsStaged() && h.IsBare() && h.IsTruncated() && s.isKilled(caller) {
+	if caller.Actor == h.opener && h.IsStaged() && h.IsBare() && h.IsTruncated() &&
+		s.ask(options.IsTerminated, false) {
 		h.saving.hasKilledOpener = true
 	}
 	f.prepareLockRelease(caller)

@@ -18,6 +18,8 @@ func TestGuards(t *testing.T) {
 		"unlock saves a rewrite that began under the lock":        checkRewriteUnderOtherLock,
 		"unlock saves the rewrite of a shell under flock(1)":      checkRewriteUnderInheritedLock,
 		"unlock leaves a rewrite that the lock does not guard":    checkUnguardedRewrites,
+		"unlock ends a rewrite that a child has saved":            checkRewriteSavedByChild,
+		"shared edit has the guard of an ancestor":                checkSharedEditUnderAncestorLock,
 		"page fill advances for the holder of the guarding lock":  checkPageFillUnderGuard,
 		"page fill does not advance for the holder of other lock": checkPageFillUnderOtherLock,
 	})
@@ -135,4 +137,31 @@ func checkPageFillUnderGuard(f *fixture) { assert.Equal(f.t, "new", fillPageBesi
 
 func checkPageFillUnderOtherLock(f *fixture) {
 	assert.Equal(f.t, "old", fillPageBesideHolder(f, "unrelated"))
+}
+
+func checkRewriteSavedByChild(f *fixture) {
+	local, other := f.addHost(), f.addHost()
+	local.saveFile("data", "old")
+	locked := local.lockNewFile(parent, "lock", model.LockExclusive)
+	data, filler := local.open(parent, "data", forRewriting), local.open(child, "data", forRewriting)
+	local.write(child, filler, 0, "one")
+	require.NoError(f.t, filler.PublishDraft(child))
+	local.setLock(parent, locked, model.LockNone)
+
+	otherLocked := other.open(parent, "lock", forEditing)
+	other.setLock(parent, otherLocked, model.LockExclusive)
+	other.write(parent, other.open(parent, "data", forEditing), 0, "two")
+	other.setLock(parent, otherLocked, model.LockNone)
+	local.setLock(parent, locked, model.LockExclusive)
+	assert.Equal(f.t, "two", local.read(parent, data))
+}
+
+func checkSharedEditUnderAncestorLock(f *fixture) {
+	local, other := f.addHostWith(func(config *Config) { config.SharesOpens = true }), f.addHost()
+	local.saveFile("data", "old")
+	reader, locked := other.open(parent, "data", forReading), local.lockNewFile(parent, "lock", model.LockExclusive)
+	local.write(child, local.open(child, "data", forEditing), 0, "new")
+	local.setLock(parent, locked, model.LockNone)
+	other.setLock(parent, other.open(parent, "lock", forEditing), model.LockExclusive)
+	assert.Equal(f.t, "new", other.read(parent, reader))
 }

@@ -417,6 +417,7 @@ func (s *Session) removeHandle(h *openHandle) {
 	delete(opener.readers, h)
 	delete(s.unwarned, h)
 	delete(s.emptied, h)
+	delete(s.lockedRewrites, h)
 	s.dropUnusedActor(h.opener)
 	s.dropUnusedInode(file)
 }

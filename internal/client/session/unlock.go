@@ -28,6 +28,8 @@ type lockRelease struct {
 	save saveOptions
 	// drafts lists the changes that the lock has protected and that are not saved yet. The last can carry the unlock.
 	drafts []protectedDraft
+	// rewrites began under the lock, and end with it even if they have nothing left to save.
+	rewrites []*openHandle
 	// saveErr is the first refusal of one of those saves.
 	saveErr error
 	hasTurn bool
@@ -77,7 +79,8 @@ func (f *File) planRelease(caller Caller, held *holder, lock model.Lock) *lockRe
 			}
 		}
 	}
-	for _, h := range s.listGuardedRewrites(held, lock) {
+	release.rewrites = s.listGuardedRewrites(held, lock)
+	for _, h := range release.rewrites {
 		add(h, false)
 	}
 	if s.config.SharesOpens {
@@ -116,6 +119,10 @@ func (h *openHandle) mayHaveUnsavedChanges() bool {
 func (r *lockRelease) saveDrafts(ctx context.Context, unlock *protocol.LockRequest) error {
 	r.recordReleasedGuards()
 	r.handle.FinishEmptyRewrite()
+	for _, h := range r.rewrites {
+		h.FinishEmptyRewrite()
+	}
+	r.rewrites = nil
 	for h := range r.session.emptied {
 		h.FinishEmptyRewrite()
 	}

@@ -412,7 +412,9 @@ func (h *openHandle) forgetChanges() {
 	h.saving.generation++
 	delete(h.session.dirty, h)
 	delete(h.session.closing, h)
-	delete(h.session.lockedRewrites, h)
+	if !h.IsRewriting() {
+		delete(h.session.lockedRewrites, h)
+	}
 }
 
 // checkUnreadBytes precedes a change of [start, end). If that replaces bytes that the program has not seen, the next

@@ -34,6 +34,15 @@ func (t Thread) IsKilled() bool {
 	return isCausedBySignal(status) || t.hasFatalSignalPending() || !t.mayReadExitStatus()
 }
 
+// IsTerminated is IsKilled without its guesses, and without SIGPIPE, by which a pipeline ends in ordinary use.
+func (t Thread) IsTerminated() bool {
+	if !t.IsExiting() {
+		return false
+	}
+	status := unix.WaitStatus(t.readStat().getNumber(exitCodeField))
+	return status.Signaled() && status.Signal() != unix.SIGPIPE
+}
+
 // HasFatalSignal is IsKilled that also covers a process whose exit has not begun.
 func (t Thread) HasFatalSignal() bool { return t.hasFatalSignalPending() || t.IsKilled() }
 

@@ -48,5 +48,6 @@ func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 			return thread.MayKeepOpen(number) || opened.file.GetStat().Size > 0 && thread.MayHaveMapping(number)
 		},
 		CanReceiveResult: func() bool { return !thread.IsExiting() },
+		IsTerminated:     thread.IsTerminated,
 	}))
 }

@@ -8,7 +8,6 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/client/session"
-	"duplexfs.dev/duplexfs/internal/mount/fusedev"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -48,14 +47,11 @@ func (s *server) writeBytes(input *fuse.WriteIn, opened *description, writer ses
 	isPartial, isKnown := false, true
 	if appends || isSynchronous {
 		isPartial, isKnown = opened.expectsNextPiece(input)
-		// What can be the last piece is saved before its reply, unless the call probably continues.
-		isFull := appends && input.Size > fusedev.MaxTransferBytes-uint32(pageBytes)
-		isPartial = isPartial && (isKnown || !isSynchronous || isFull)
+		isPartial = isPartial && (isKnown || !isSynchronous) // What can be the last piece is saved before its reply.
 	}
 	switch {
 	case appends:
-		options := session.AppendOptions{IsPartial: isPartial, HasKnownLength: isKnown, IsSynchronous: isSynchronous}
-		err = s.appendBytes(opened, writer, data, options)
+		err = s.appendBytes(opened, writer, data, session.AppendOptions{IsPartial: isPartial, HasKnownLength: isKnown})
 	case s.mayRepeatOffset(input, opened):
 		err = errRepeatedOffset
 	case isAppendAtOldSize(input, opened, writer):
