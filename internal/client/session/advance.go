@@ -110,12 +110,18 @@ func (h *openHandle) findNewLock(caller Caller) (advance handle.Advance, isDue b
 
 // use precedes each access of caller to h. It fails if h has failed.
 func (h *openHandle) use(ctx context.Context, caller Caller) error {
+	return h.useFor(ctx, caller, readByCall)
+}
+
+// useFor is use for a read with purpose. One that fills a cache does not wait for a busy appender, whose split call can
+// be waiting for that page of its buffer.
+func (h *openHandle) useFor(ctx context.Context, caller Caller, purpose readPurpose) error {
 	s := h.session
 	_, isDue := h.findNewLock(caller)
 	if h.IsWritable() || isDue {
 		err := s.awaitJobs(ctx, makeSaveKey(h.inode))
 		if err == nil {
-			err = h.saveOtherAppends(ctx, caller.Task)
+			err = h.saveOtherAppends(ctx, purpose == readForCache)
 		}
 		if err != nil && h.State() != handle.Failed {
 			return err
@@ -173,7 +179,7 @@ func (h *openHandle) noteSuspectRead(caller Caller, start, end uint64) {
 // advanceFrom follows an open or a grant that has found known, which is nil if the reply had no extents. h also
 // advances over the O_APPEND writes of the host's other handles, and the revisions that the host has learned of since.
 func (h *openHandle) advanceFrom(ctx context.Context, known *model.Snapshot, advance handle.Advance) error {
-	file, err := h.inode, h.saveOtherAppends(ctx, 0)
+	file, err := h.inode, h.saveOtherAppends(ctx, false)
 	if err != nil || h.IsAt(file.newest.Revision) {
 		return err
 	}
@@ -312,7 +318,7 @@ func (h *openHandle) followAppends() {
 	}
 	ctx, cancel := context.WithTimeout(s.remote.Context(), refreshTimeout)
 	defer cancel()
-	_ = h.saveOtherAppends(ctx, 0) // After a timeout, the next request has none left.
+	_ = h.saveOtherAppends(ctx, false) // After a timeout, the next request has none left.
 	newer, err := h.fetchNewer(ctx, byAppend, false)
 	if newer != nil && h.CanAdvanceTo(&newer.Stat, byAppend) {
 		err = s.awaitExport(ctx, file.Ref)
@@ -344,12 +350,11 @@ func (h *openHandle) isOutdated() bool {
 	return h.Copy() == nil && h.inode.newest.Revision > h.Base().Stat.Revision
 }
 
-// saveOtherAppends saves the O_APPEND writes that h is behind. Their offset is not final before that. It omits a
-// split call of user, which may be 0, because that call can be reading its buffer from h. It fails only if an outcome
-// is unknown. The appender's own fsync or close reports a refusal.
-func (h *openHandle) saveOtherAppends(ctx context.Context, user TaskID) error {
+// saveOtherAppends saves the O_APPEND writes that h is behind. Their offset is not final before that. It fails only if
+// an outcome is unknown. The appender's own fsync or close reports a refusal.
+func (h *openHandle) saveOtherAppends(ctx context.Context, skipsBusy bool) error {
 	for _, appender := range h.inode.listWriters(h.isBehind) {
-		if call := appender.writing.call; call != nil && call.task == user && user != 0 {
+		if skipsBusy && appender.turn.isTaken {
 			continue
 		}
 		err := appender.save(ctx, &saveOptions{isImplicit: true})

@@ -31,8 +31,10 @@ func checkSlowAppendCall(f *fixture) {
 	}}
 	require.NoError(f.t, appender.AppendBytes(parent, []byte("first,"), options))
 	<-isProbing
-	_, err := source.ReadPages(parent, make([]byte, 1), 0) // The buffer of the call can be a mapping of its file.
-	require.NoError(f.t, err)
+	for _, caller := range []Caller{parent, stranger} { // Either can be in a call whose buffer is a mapping of the file.
+		_, err := source.ReadPages(caller, make([]byte, 1), 0)
+		require.NoError(f.t, err)
+	}
 
 	competitor := other.open(stranger, "log", forEditing)
 	require.NoError(f.t, competitor.AppendBytes(stranger, []byte("other,"), AppendOptions{}))

@@ -92,17 +92,17 @@ func (h *openHandle) usePages(ctx context.Context, caller Caller) error {
 	if newest := s.findNewestGrant(caller.Task); newest != nil && newest.sequence > h.lockSequence {
 		state.pageUser, state.pageLockFile = caller, newest.holder.inode.Ref.Inode
 	}
-	err := h.use(ctx, caller)
+	err := h.useFor(ctx, caller, readForCache)
 	newest := s.findNewestGrant(state.pageUser.Task)
 	if err == nil && h.IsWritable() && newest != nil && newest.holder.inode.Ref.Inode == state.pageLockFile {
-		err = h.use(ctx, state.pageUser)
+		err = h.useFor(ctx, state.pageUser, readForCache)
 	}
 	if err != nil || !h.IsWritable() {
 		return err
 	}
 	locker, isFound, err := h.findGuardingLocker(ctx, caller)
 	if isFound {
-		return h.use(ctx, locker)
+		return h.useFor(ctx, locker, readForCache)
 	}
 	return err
 }
