@@ -73,6 +73,7 @@ func TestCutLinkHoldsNeitherLockNorRenameOfKilledHost(t *testing.T) {
 		locks = append(locks, successor.OpenFile(directory+"/lock", os.O_RDONLY))
 	}
 	document := successor.OpenFile(target, os.O_RDWR)
+	f.WaitForObject(target, "old") // The check of an absent key would wait for the target's shard.
 
 	restoreLink := f.CutLink()
 	renameResult := make(chan error, 1)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
@@ -16,7 +17,19 @@ const targetCheckTimeout = 3 * time.Second
 func (c *call) checkTarget(ctx context.Context, target engine.Target) *namespace.TargetCheck {
 	ctx, cancel := context.WithTimeout(ctx, targetCheckTimeout)
 	defer cancel()
-	_, err := c.getDirectory(ctx, makeOrigin(c.identity), target.Location.Directory)
+	origin, id := makeOrigin(c.identity), target.Location.Directory
+	if id.Home() != c.term.leader.Shard {
+		// The local replica saves two round trips. If it has a former prefix, the new key stays unchecked.
+		_ = c.Node.ReadLocal(id.Home(), func(view *statemachine.View) {
+			target.Directory, _ = namespace.LoadDirectory(view, id)
+		})
+	}
+	var err error
+	if target.Directory != nil {
+		err = origin.CheckPrefix(target.Directory.Prefix)
+	} else {
+		_, err = c.getDirectory(ctx, origin, id)
+	}
 	if err != nil || checkWritable(c.identity) != nil { // The mutation reports a refusal.
 		return nil
 	}

@@ -21,6 +21,8 @@ import (
 // Target is a name that a call is about to give to a file or a directory.
 type Target struct {
 	Location model.Location
+	// Directory is the record of Location.Directory, or nil if the caller has none.
+	Directory *namespace.Directory
 	// Source is the entry that a rename moves, or nil. MayReplace means that it replaces an existing file.
 	Source     *model.Location
 	MayReplace bool
@@ -28,7 +30,11 @@ type Target struct {
 
 // CheckTarget imports the changes of the key of target that precede the call. It returns nil if that name has no key.
 func (e *Engine) CheckTarget(ctx context.Context, target Target) (*namespace.TargetCheck, error) {
-	directory, err := e.GetCurrentDirectory(ctx, target.Location.Directory)
+	var err error
+	directory := target.Directory
+	if directory == nil {
+		directory, err = e.GetCurrentDirectory(ctx, target.Location.Directory)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +97,9 @@ func (e *Engine) checkTargetPrefix(ctx context.Context, prefix string) (*namespa
 	}
 	check := &namespace.TargetCheck{MinTime: 1}
 	for index := range page.Versions {
-		check.MinTime = max(check.MinTime, page.Versions[index].LastModified.UnixNano()+1)
+		if version := &page.Versions[index]; version.IsDeleteMarker {
+			check.MinTime = max(check.MinTime, version.LastModified.UnixNano()+1)
+		}
 	}
 	if page.IsTruncated {
 		check.MinTime = GetFutureWriteTime(e.Store.GetTime())
