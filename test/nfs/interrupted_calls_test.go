@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 
@@ -98,6 +99,42 @@ func TestListingContinuesAtAnotherGatewayWithoutItsLastEntry(t *testing.T) {
 		while batch := read_names():
 			names += batch
 		assert_equal(sorted(map(int, names)), list(range(300)))`)
+}
+
+func TestLargeListingHasEachEntryOnceAndFollowsAChange(t *testing.T) {
+	const entryCount = 5000
+	f := newFixture(t)
+	client := f.connectClient(f.cluster.Info.NFSAddresses[0])
+	directory := nfsclient.PutHandle(f.lookupPath(client, f.name))
+	var creations sync.WaitGroup
+	for index := range entryCount {
+		creations.Go(func() {
+			arguments := nfsv4.Create4args{Objtype: &nfsv4.Createtype4_NF4FIFO{}, Objname: fmt.Sprint(index)}
+			_, err := client.Call(t.Context(), directory, &nfsv4.NfsArgop4_OP_CREATE{Opcreate: arguments})
+			assert.NoError(t, err)
+		})
+	}
+	creations.Wait()
+	listNames := func(cookie uint64) (names []string, cookies []uint64) {
+		for isAtEnd := false; !isAtEnd; {
+			listing := &nfsv4.NfsArgop4_OP_READDIR{Opreaddir: nfsv4.Readdir4args{Cookie: cookie, Maxcount: 32 << 10}}
+			results, err := client.Call(t.Context(), directory, listing)
+			require.NoError(t, err)
+			page := results[1].(*nfsv4.NfsResop4_OP_READDIR).Opreaddir.(*nfsv4.Readdir4res_NFS4_OK).Resok4.Reply
+			for entry := page.Entries; entry != nil; entry = entry.Nextentry {
+				names, cookies, cookie = append(names, entry.Name), append(cookies, entry.Cookie), entry.Cookie
+			}
+			isAtEnd = page.Eof
+		}
+		return names, cookies
+	}
+	names, cookies := listNames(0)
+	require.Len(t, names, entryCount)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(names))), entryCount)
+	_, err := client.Call(t.Context(), directory, makeRemoval(names[entryCount-1]))
+	require.NoError(t, err)
+	remaining, _ := listNames(cookies[0])
+	require.Equal(t, names[1:entryCount-1], remaining)
 }
 
 // The cookie is one of a listing by name. Linux takes NFS4ERR_BAD_COOKIE for the end of the directory.

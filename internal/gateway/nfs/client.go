@@ -80,6 +80,7 @@ type client struct {
 	replacements sync.Map
 	// interruptedCreations maps the id of a file to its session.Remains: see interrupted_calls.go.
 	interruptedCreations sync.Map
+	lastListing          atomic.Pointer[sortedListing]
 	// longNames has the names that do not fit their file handles.
 	longNames *boundedMap[fileHandle, string]
 

@@ -3,6 +3,9 @@ package nfs
 import (
 	"cmp"
 	"slices"
+	"sort"
+	"time"
+	"weak"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 	"github.com/cespare/xxhash/v2"
@@ -13,8 +16,8 @@ import (
 )
 
 // A cookie is the hash of a name. A directory of up to maxHashOrderCount entries is listed in the order of its cookies,
-// so any gateway continues from any cookie, whether or not its entry still exists. Each request reads the whole
-// directory for that.
+// so any gateway continues from any cookie, whether or not its entry still exists. A request reads the whole
+// directory for that, unless it continues the host's last listing and the directory has not changed.
 //
 // A larger directory is listed by name. One of its cookies that the server does not remember costs a scan, and needs
 // its entry to exist still.
@@ -22,6 +25,8 @@ import (
 const (
 	maxCookieCount    = 1 << 18
 	maxHashOrderCount = 1 << 16
+	// sortedListingLifetime frees the memory of a sortedListing.
+	sortedListingLifetime = 5 * time.Second
 	// hashOrderFlag marks the cookies of a listing in their own order.
 	hashOrderFlag = 1 << 62
 	// firstCookie follows the values that the protocol reserves.
@@ -45,6 +50,14 @@ type cookieKey struct {
 type listedEntry struct {
 	*protocol.DirectoryEntry
 	cookie uint64
+}
+
+// sortedListing has all entries whose cookies exceed start, when their directory had changeTime. It is never changed.
+type sortedListing struct {
+	directory  model.InodeID
+	changeTime int64
+	start      uint64
+	entries    []listedEntry
 }
 
 // makeCookie returns the cookie of name in a listing by name. It is below hashOrderFlag.
@@ -119,13 +132,34 @@ func (c *client) listByHash(
 	return entries, isComplete, err
 }
 
-// scanListing calls visit with each entry of directory that follows cookie, until that returns false. pageLimit is the
-// number of entries that visit is expected to take.
+// continueByHash is listByHash that reuses the last result for the same state of directory. The host caches the reply
+// for as long as the change time stays, so no older one will do.
+func (c *client) continueByHash(directory *model.Stat, cookie uint64) (_ []listedEntry, isComplete bool, err error) {
+	last := c.lastListing.Load()
+	isCurrent := last != nil && last.directory == directory.Inode && last.changeTime == directory.ChangeTime
+	if isCurrent && cookie != 0 && cookie >= last.start {
+		index := sort.Search(len(last.entries), func(index int) bool { return last.entries[index].cookie > cookie })
+		return last.entries[index:], true, nil
+	}
+	entries, isComplete, err := c.listByHash(directory.Inode, cookie)
+	c.lastListing.CompareAndSwap(last, nil)
+	if err == nil && isComplete && len(entries) > maxListedCount {
+		added := &sortedListing{directory.Inode, directory.ChangeTime, cookie, entries}
+		c.lastListing.Store(added)
+		stored := weak.Make(added) // The timer must not keep a listing that another has replaced.
+		time.AfterFunc(sortedListingLifetime, func() { c.lastListing.CompareAndSwap(stored.Value(), nil) })
+	}
+	return entries, isComplete, err
+}
+
+// scanListing calls visit with each entry after cookie of the directory with stat, until that returns false.
+// pageLimit is the number of entries that visit is expected to take.
 func (c *client) scanListing(
-	directory model.InodeID, cookie uint64, pageLimit uint32, visit func(listedEntry) bool,
+	stat *model.Stat, cookie uint64, pageLimit uint32, visit func(listedEntry) bool,
 ) error {
+	directory := stat.Inode
 	for cookie == 0 || cookie&hashOrderFlag != 0 {
-		entries, isComplete, err := c.listByHash(directory, cookie)
+		entries, isComplete, err := c.continueByHash(stat, cookie)
 		if err != nil {
 			return err
 		}
@@ -185,7 +219,7 @@ func (c *compound) appendEntries(cookie uint64, requested bitmap, maxBytes int) 
 	start, isFull := len(c.reply.Bytes), len(c.reply.Bytes) > limit
 	var entryErr error
 	directory, pageLimit := c.current.stat.Inode, uint32(min(1+maxBytes/minEntryBytes, maxListedCount))
-	err := c.client.scanListing(directory, cookie, pageLimit, func(entry listedEntry) bool {
+	err := c.client.scanListing(c.current.stat, cookie, pageLimit, func(entry listedEntry) bool {
 		entryStart := len(c.reply.Bytes)
 		entryErr = c.appendEntry(directory, entry, requested)
 		if len(c.reply.Bytes) > limit {
