@@ -27,7 +27,8 @@ func init() {
 		Long: "Rebuild the cluster from its surviving replicas and the bucket, and report which saves may be missing.\n" +
 			"Start every gateway that still has its disk first. Hosts keep their certificates and mounts, " +
 			"and lose their locks.\n" +
-			"If the command is interrupted, run it again.",
+			"If the command is interrupted, run it again. It also exits with 1 if the cluster serves again,\n" +
+			"but the report names a change that is missing or in doubt.",
 		Example: "  duplexfs recover --lost 2,3 --dry-run\n  duplexfs recover --lost 2,3 --audit-logs " +
 			"gateway1.log,gateway2.log,gateway3.log",
 	}).Flags()

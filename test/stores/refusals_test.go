@@ -203,5 +203,8 @@ func TestRecoveryReportsAKeyWhoseConditionAlwaysFails(t *testing.T) {
 	f.RunTool("node", "wait")
 	f.Cluster.Gateways[1].Kill()
 	f.Cluster.Gateways[2].Kill()
-	require.Contains(t, f.RunTool("recover", "--lost", "2,3"), "the store refuses a condition")
+	report, err := f.TryTool("recover", "--lost", "2,3")
+	require.ErrorContains(t, err, "exit status 1")
+	require.Contains(t, report, "the store refuses a condition")
+	require.Contains(t, report, "the cluster serves again")
 }

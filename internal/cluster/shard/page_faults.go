@@ -105,11 +105,15 @@ func (l *Leader) fetchPage(ctx context.Context, page *statemachine.Page) (*state
 	case readErr != nil || !isReferenced:
 		return nil, readErr
 	case l.IsSuspended():
+		l.eviction.hasSkippedPage.Store(true)
 		return &statemachine.PageContent{}, nil
 	}
 	l.eviction.recordLostPage(page.Object.ID, err)
 	return nil, err
 }
+
+// HasSkippedLostPage reports whether a read or a command of this term has taken a lost page for an empty one.
+func (l *Leader) HasSkippedLostPage() bool { return l.eviction.hasSkippedPage.Load() }
 
 // loadIfPopular makes the row of a lookup resident if the cache has already had its page and dropped it. A scan, and
 // a lookup that nobody repeats, thus change no state.

@@ -59,6 +59,7 @@ type evictionState struct {
 	sizeChange, alarm atomic.Int64
 	hasGrown          chan struct{}
 	hasChanged        atomic.Bool
+	hasSkippedPage    atomic.Bool
 	// nextScanTime is on clock.Now, and belongs to the goroutine that scans.
 	nextScanTime time.Duration
 

@@ -32,6 +32,6 @@ func TestHostSeesNoFileWithoutItsExtendedAttributesDuringARecovery(t *testing.T)
 		require.Fail(t, "the host has reached the file before the end of the recovery", "getxattr: %v", err)
 	case <-time.After(5 * time.Second):
 	}
-	f.RequireCommand("recover")
+	runRecovery(f)
 	require.NoError(t, <-firstResult)
 }

@@ -25,8 +25,9 @@ func TestRecoveryNamesARevocationThatTheSurvivorLacks(t *testing.T) {
 	f.Gateways[1].Kill()
 	f.Gateways[2].Kill()
 	require.NoError(t, f.Gateways[0].Restart(t.Context()))
-	require.Regexp(t, `enrollment\.revoke .*3fa2190c`,
-		f.RequireCommand("recover", "--lost", "2,3", "--audit-logs", auditLog))
+	report, err := f.RunCommand("recover", "--lost", "2,3", "--audit-logs", auditLog)
+	require.ErrorContains(t, err, "changes that are missing or in doubt")
+	require.Regexp(t, `enrollment\.revoke .*3fa2190c`, report)
 }
 
 func TestLostGatewaysAcceptNoSaveBeforeTheyHaveCheckedForTheirRemoval(t *testing.T) {
@@ -39,7 +40,7 @@ func TestLostGatewaysAcceptNoSaveBeforeTheyHaveCheckedForTheirRemoval(t *testing
 	for _, process := range lost {
 		process.Pause()
 	}
-	f.RequireCommand("recover", "--lost", "2,3")
+	runRecovery(f, "--lost", "2,3")
 	f.Gateways[0].Kill()
 	f.SetStoreFaults(control.Faults{Rules: []control.Rule{{Action: control.Throttle, KeyPrefix: ".duplexfs/removed/"}}})
 	for _, process := range lost {
@@ -55,7 +56,7 @@ func TestLostGatewaysExitWithoutReachingTheRecoveredCluster(t *testing.T) {
 	f.RequireCommand("node", "wait")
 	f.Gateways[1].Pause()
 	f.Gateways[2].Pause()
-	f.RequireCommand("recover", "--lost", "2,3")
+	runRecovery(f, "--lost", "2,3")
 	f.Gateways[0].Kill()
 	f.Gateways[1].Resume()
 	f.Gateways[2].Resume()
@@ -73,7 +74,7 @@ func TestRecoveryStopsLostGatewaysThatRunBehindAPartition(t *testing.T) {
 	for _, gateway := range f.Gateways[1:] {
 		require.NoError(t, gateway.SetBlockedPeers(t.Context(), survivingSide, survivingSide))
 	}
-	f.RequireCommand("recover", "--lost", "2,3")
+	runRecovery(f, "--lost", "2,3")
 	require.Eventually(t, func() bool {
 		return !f.Gateways[1].IsRunning() && !f.Gateways[2].IsRunning()
 	}, 10*time.Second, 10*time.Millisecond)

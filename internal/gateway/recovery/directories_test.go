@@ -27,7 +27,7 @@ func TestRecoveryKeepsImplicitDirectoriesThatAProgramHasEmptied(t *testing.T) {
 	_, err := f.Bucket.Delete(t.Context(), "t/deleted/job", bucket.Condition{Unconditional: true})
 	require.NoError(t, err)
 
-	f.RequireCommand("recover", "--lost", "2,3")
+	runRecovery(f, "--lost", "2,3")
 	require.Equal(t, "done 7:8 640\nmoved 7:8 750\nnested 7:8 750\nnested/inner 7:8 750\nunlinked 7:8 750",
 		f.RunScript(0, `cd t; find * -printf '%p %U:%G %m\n' | sort`))
 }
@@ -44,7 +44,7 @@ func TestRecoveryGivesAPutThePermissionsOfAnUnexportedFile(t *testing.T) {
 	for _, key := range []string{"t-changed", "t-created", "t-opened"} {
 		f.PutObject(key, "secret")
 	}
-	f.RequireCommand("recover", "--lost", "2,3")
+	runRecovery(f, "--lost", "2,3")
 	f.RequirePermissions(map[string]string{"t-changed": "1001 600", "t-created": "1001 600", "t-opened": "0 600"})
 	require.Equal(t, "secretsecretsecret", f.RunScript(0, "cat t-changed t-created t-opened"))
 }
@@ -59,6 +59,6 @@ func TestRecoveryKeepsThePermissionsOfAnObjectThatWasRenamedBack(t *testing.T) {
 	f.RunScript(0, "mv team/scan team/busy; mv team/busy team/scan; chmod 755 team")
 	loseMajority(f)
 	f.SetStoreFaults(control.Faults{})
-	f.RequireCommand("recover", "--lost", "2,3")
+	runRecovery(f, "--lost", "2,3")
 	f.RequirePermissions(map[string]string{"team/scan": "0 600"})
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
-	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/admintest"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
@@ -43,7 +42,7 @@ func TestRecoveryKeepsAReplacedFileWhoseRenameIsMissing(t *testing.T) {
 	f.SetStoreFaults(control.Faults{})
 	require.NoError(t, f.Gateways[0].Restart(t.Context()))
 
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	require.Len(t, report.Exceptions, 1)
 	require.Equal(t, "a/missing", report.Exceptions[0].Key)
 	require.Equal(t, map[string]string{
@@ -78,7 +77,7 @@ func TestRecoveryKeepsAFileWhoseReplacementIsMissing(t *testing.T) {
 	f.SetStoreFaults(control.Faults{})
 	require.NoError(t, f.Gateways[0].Restart(t.Context()))
 
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	expected := map[string]string{"a/overwritten": "other", "b/known": "second"}
 	var keys []string
 	for _, exception := range report.Exceptions {

@@ -70,7 +70,7 @@ func TestRecoveryGivesEachNameItsLastSaveAndPermissions(t *testing.T) {
 	loseMajority(f)
 	f.SetStoreFaults(control.Faults{})
 
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	require.Equal(t, "1001:1001:700", f.RunScript(0, "stat -c %u:%g:%a t/*/public | sort -u"))
 	expected := map[string]string{}
 	for index := range 4 {
@@ -99,7 +99,7 @@ func TestRecoveryMovesSubdirectoriesThatTheWalkHasNotReached(t *testing.T) {
 	loseMajority(f)
 	f.SetStoreFaults(control.Faults{})
 
-	require.Empty(t, admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3").Exceptions)
+	require.Empty(t, runRecovery(f, "--lost", "2,3").Exceptions)
 	require.Equal(t, "old\nnew", f.RunScript(0, "cat t/{previous,current}/reports/doc"))
 	_, err := unix.Getxattr(filepath.Join(f.Hosts[0].MountPath, "t/previous/reports/doc"), "user.case", nil)
 	require.NoError(t, err)
@@ -122,7 +122,7 @@ func TestRecoveryReportsRefusedKeysAndKeepsTheirBytes(t *testing.T) {
 	f.DenyExports("")
 	f.RequireCommandError("run duplexfs recover again", "recover", "--lost", "2,3")
 	f.DenyExports("t/denied/")
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	exceptions := map[string]recovery.RecoveredSave{}
 	for _, save := range report.Exceptions {
 		require.NotEmpty(t, save.RefusalCause)
@@ -174,7 +174,7 @@ func TestInterruptedRecoveryKeepsItsReportAndAllExtendedAttributes(t *testing.T)
 	interruptRecovery(f, "clearing shards")
 	interruptRecovery(f, "restoring extended attributes")
 	f.SetStoreFaults(control.Faults{})
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	require.Len(t, report.Shards, 12)
 	require.Len(t, report.Exceptions, 1)
 	require.Equal(t, map[string]string{
@@ -207,7 +207,7 @@ func TestRecoveryKeepsHardLinksAndTheBytesAppendedToAnUnreadableObject(t *testin
 	}
 	f.SetStoreFaults(control.Faults{Rules: []control.Rule{rule}})
 
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	require.Len(t, report.Exceptions, 1)
 	t.Logf("%+v", report.Exceptions[0])
 	objects, conflictKey := readObjects(f, ""), report.Exceptions[0].ConflictKey

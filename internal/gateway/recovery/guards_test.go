@@ -29,7 +29,7 @@ var threeGateways = devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1}
 func recoverWithoutFaults(f *admintest.Fixture) recovery.Report {
 	loseMajority(f)
 	f.SetStoreFaults(control.Faults{})
-	return admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	return runRecovery(f, "--lost", "2,3")
 }
 
 func listBodies(f *admintest.Fixture, prefix string) []string {
@@ -203,7 +203,7 @@ func TestServerErrorsOfOneKeyDoNotBlockARecovery(t *testing.T) {
 	})
 	f.RunScript(0, "echo save >damaged")
 	loseMajority(f)
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	require.Len(t, report.Exceptions, 1)
 	require.Equal(t, map[string]string{report.Exceptions[0].ConflictKey: "save"}, readObjects(f, ""))
 }
@@ -224,7 +224,7 @@ func TestRecoveryKeepsLaterPermissionsThatTheSurvivorHasMissed(t *testing.T) {
 	f.Gateways[1].Kill()
 	f.Gateways[2].Kill()
 	require.NoError(t, f.Gateways[0].Restart(t.Context()))
-	f.RequireCommand("recover", "--lost", "2,3")
+	runRecovery(f, "--lost", "2,3")
 	f.RequirePermissions(map[string]string{"doc": "1002 600"})
 }
 

@@ -95,6 +95,8 @@ type recoveryReply struct {
 	// Received and Trimmed are the results of statemachine.GetMailboxSequences.
 	Received, Trimmed []uint64
 	Undelivered       namespace.Undelivered
+	// HasLostPage means that the scan of the directories lacks the rows of an evicted page.
+	HasLostPage bool
 }
 
 // inspectedKey is the current version of a key, and what the key's record knows about it.

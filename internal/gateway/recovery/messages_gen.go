@@ -768,8 +768,8 @@ func (z *permissionOrder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendBytes(o, z.Cursor)
 	o, err = z.Suspension.MarshalMsg(o)
 	if err != nil {
@@ -854,6 +854,7 @@ func (z *recoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Undelivered")
 		return
 	}
+	o = msgp.AppendBool(o, z.HasLostPage)
 	return
 }
 
@@ -1142,6 +1143,14 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasLostPage, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLostPage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1156,7 +1165,7 @@ func (z *recoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *recoveryReply) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Cursor) + z.Suspension.Msgsize() + msgp.Uint64Size + z.Remainder.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + msgp.BytesPrefixSize + len(z.Cursor) + z.Suspension.Msgsize() + msgp.Uint64Size + z.Remainder.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
@@ -1188,7 +1197,7 @@ func (z *recoveryReply) Msgsize() (s int) {
 	for za0008 := range z.Displaced {
 		s += z.Displaced[za0008].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Received) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Trimmed) * (msgp.Uint64Size)) + z.Undelivered.Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.Received) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Trimmed) * (msgp.Uint64Size)) + z.Undelivered.Msgsize() + msgp.BoolSize
 	return
 }
 

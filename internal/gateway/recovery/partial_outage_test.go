@@ -83,7 +83,7 @@ func TestRecoveryKeepsRandomChangesOfAPartialOutage(t *testing.T) {
 	require.Eventually(t, func() bool { return acknowledgedCount.Load() >= minAcknowledgedCount },
 		admintest.ConditionTimeout, time.Millisecond)
 	hasRecoveryBegun.Store(true)
-	f.RequireCommand("recover", "--lost", fmt.Sprintf("%d,%d", lost[0], lost[1]))
+	runRecovery(f, "--lost", fmt.Sprintf("%d,%d", lost[0], lost[1]))
 	operations.Wait()
 
 	for directory, check := range checkByDirectory.Range {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
@@ -51,6 +52,7 @@ func (p *exportPlan) collectPendingChanges(ctx context.Context) ([]keytable.Noti
 			found.Notices = append(found.Notices, reply.Undelivered.Notices...)
 			found.Drafts = append(found.Drafts, reply.Undelivered.Drafts...)
 			found.Resized = append(found.Resized, reply.Undelivered.Resized...)
+			found.Moved = append(found.Moved, reply.Undelivered.Moved...)
 		})
 	})
 	if err != nil {
@@ -61,12 +63,37 @@ func (p *exportPlan) collectPendingChanges(ctx context.Context) ([]keytable.Noti
 			Key: p.getKey(location), LossCause: "a truncation or extension that its host had not published",
 		})
 	}
+	if p.hasLostPage {
+		p.reportUnfinishedMoves(found.Moved)
+	}
 	p.findDependentShards(mailboxes)
 	err = p.repairMarkers(ctx, found.Directories, mailboxes)
 	if err != nil {
 		return nil, err
 	}
 	return found.Notices, p.keepOrphanedDrafts(ctx, found.Drafts)
+}
+
+// reportUnfinishedMoves names the topmost directories whose walks have not ended, or not begun, as those of unstarted.
+// The exports move only the files that have entries, and the names in a lost page are unknown.
+func (p *exportPlan) reportUnfinishedMoves(unstarted []model.InodeID) {
+	slices.Sort(unstarted)
+	var prefixes []string
+	for id, node := range p.tree {
+		if _, isUnstarted := slices.BinarySearch(unstarted, id); isUnstarted || node.isMovePending {
+			prefixes = append(prefixes, node.prefix)
+		}
+	}
+	slices.Sort(prefixes)
+	for index := 0; index < len(prefixes); {
+		topmost := prefixes[index]
+		p.report.Exceptions = append(p.report.Exceptions, RecoveredSave{
+			Key: topmost, LossCause: "a rename to this directory met lost evicted state, so files can remain under the old name",
+		})
+		for index < len(prefixes) && strings.HasPrefix(prefixes[index], topmost) {
+			index++
+		}
+	}
 }
 
 // getInodeFloor lies between the numbers that the lost majority can have used, and those after the recovery.

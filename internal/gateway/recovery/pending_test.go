@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
-	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/admintest"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
@@ -30,7 +29,7 @@ func TestRecoveryKeepsDraftsAsNewConflictCopies(t *testing.T) {
 	f.PutObject("claims/raced", "object")
 
 	recoveryStart := time.Now()
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	objects, copies := readObjects(f, ""), map[string]string{}
 	for _, save := range report.Exceptions {
 		copies[objects[save.ConflictKey]] = save.ConflictKey

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -39,7 +40,7 @@ func recoverUnstoredPermissions(t *testing.T, refusesRecords bool) {
 	if !refusesRecords {
 		f.SetStoreFaults(control.Faults{})
 	}
-	report := f.RequireCommand("recover", "--lost", "2,3")
+	report := fmt.Sprint(runRecovery(f, "--lost", "2,3"))
 	require.Equal(t, refusesRecords, strings.Contains(report, "opened/archived"), report)
 	f.RequirePermissions(map[string]string{
 		".": "1001 751", "opened": "1001 755", "opened/doc": "1001 600", "opened/archived": "1001 600",
@@ -64,7 +65,7 @@ func TestRecoveryKeepsTheOwnersOfUploadsAroundAChownOfTheirDirectory(t *testing.
 	f.RequireCommand("node", "wait")
 	loseMajority(f)
 	f.SetStoreFaults(control.Faults{})
-	f.RequireCommand("recover", "--lost", "2,3")
+	runRecovery(f, "--lost", "2,3")
 	f.PutObject("claim/later", "uploaded")
 	f.RequireCommand("sync", "/")
 	f.RequirePermissions(map[string]string{"claim": "1002 755", "claim/earlier": "1001 644", "claim/later": "1002 644"})

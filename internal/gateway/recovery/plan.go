@@ -42,6 +42,8 @@ type exportPlan struct {
 	report  Report
 	// exported has the versions with the bytes of saves and moved files, by the shards of their keys.
 	exported map[statemachine.ShardID][]model.ObjectRef
+	// hasLostPage means that the rows of an evicted page are missing.
+	hasLostPage bool
 }
 
 type survivingFile struct {
@@ -134,6 +136,7 @@ func (p *exportPlan) addKeys(_ *recoveryRequest, reply *recoveryReply) {
 func (p *exportPlan) scanShards(ctx context.Context) error {
 	err := p.callShards(ctx, recoveryRequest{Step: stepScanDirectories}, func(_ *recoveryRequest, reply *recoveryReply) {
 		p.tree.addRemainder(&reply.Remainder)
+		p.hasLostPage = p.hasLostPage || reply.HasLostPage
 	})
 	if err != nil {
 		return err

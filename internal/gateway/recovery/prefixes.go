@@ -25,7 +25,7 @@ type directoryNode struct {
 	// uncheckedPrefixes are those of the record. pendingPrefixes are those that the walk has yet to add.
 	uncheckedPrefixes, pendingPrefixes []namespace.UncheckedPrefix
 
-	hasRecord, isVisited, isResolved bool
+	hasRecord, isMovePending, isVisited, isResolved bool
 }
 
 func (t directoryTree) addRemainder(remainder *namespace.Remainder) {
@@ -43,7 +43,7 @@ func (t directoryTree) addRemainder(remainder *namespace.Remainder) {
 		node.prefix = directory.Prefix
 		node.order = directory.Sync.Order
 		node.walkCount = directory.Sync.WalkCount
-		node.hasRecord = true
+		node.hasRecord, node.isMovePending = true, directory.Sync.IsMovePending
 		node.uncheckedPrefixes = directory.Sync.UncheckedPrefixes
 	}
 }

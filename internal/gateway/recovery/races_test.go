@@ -13,7 +13,6 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
-	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/admintest"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
@@ -42,7 +41,7 @@ func TestRecoveryKeepsTheLosersOfPendingRaces(t *testing.T) {
 	f.PutObject("a/put", "object:a/put\n")
 	completeEarly()
 
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	require.Empty(t, report.Exceptions)
 	completeLate()
 	admintest.WaitForReport(f, func(conflicts []admin.Conflict) bool { return len(conflicts) >= 3 }, "conflicts", "list")
@@ -67,7 +66,7 @@ func TestRecoveryDoesNotRepeatAnExportThatWasDeletedSince(t *testing.T) {
 	f.Gateways[2].Kill()
 	require.NoError(t, f.Gateways[0].Restart(t.Context()))
 
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	require.Len(t, report.Exceptions, 2)
 	require.ElementsMatch(t, []string{
 		"done", report.Exceptions[0].ConflictKey, report.Exceptions[1].ConflictKey,
@@ -82,7 +81,7 @@ func TestRecoveryCopyInAnAncestorCannotReplaceAnUnrelatedFile(t *testing.T) {
 	f.DenyExports("tree/case/")
 	f.RunScript(0, "echo refused >tree/case/index")
 	loseMajority(f)
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	require.Len(t, report.Exceptions, 1)
 	_, err := f.RunCommand("conflicts", "resolve", report.Exceptions[0].ConflictKey, "--keep", "copy")
 	require.ErrorContains(t, err, "is from another directory")
@@ -103,7 +102,7 @@ func TestStaleReaderKeepsAPutAfterRecoveryFromAShorterLog(t *testing.T) {
 	f.Gateways[1].Kill()
 	f.Gateways[2].Kill()
 	require.NoError(t, f.Gateways[0].Restart(t.Context()))
-	f.RequireCommand("recover", "--lost", "2,3")
+	runRecovery(f, "--lost", "2,3")
 
 	f.PutObject("state", "unread")
 	f.RequireCommand("sync", "/")

@@ -21,7 +21,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/admintest"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
@@ -136,7 +135,7 @@ func TestRandomChangesOfACurrentSurvivorAreRecoveredExactly(t *testing.T) {
 	loseMajority(f)
 	f.SetStoreFaults(control.Faults{})
 
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	expected := map[string]string{}
 	for _, worker := range workers {
 		maps.Copy(expected, worker.bodies)
@@ -224,7 +223,7 @@ func TestRecoveryDuringRandomChangesKeepsEveryDocumentOfTheBucket(t *testing.T) 
 			atSuspension := readLatestRevisions(f)
 			f.SetStoreFaults(control.Faults{})
 
-			report := admintest.GetReport[recovery.Report](f, "recover", "--lost", testCase.lost)
+			report := runRecovery(f, "--lost", testCase.lost)
 			t.Logf("documents in the bucket: %d, exported: %d, exceptions: %d, undeleted: %d", len(atSuspension),
 				report.ExportedCount, len(report.Exceptions), len(report.UndeletedKeys))
 			after := readLatestRevisions(f)

@@ -100,9 +100,9 @@ type recovery struct {
 	skippedKeys   []string
 }
 
-// Recover restores service after shards have lost their majority. A surviving replica can contradict
+// Run restores service after shards have lost their majority. A surviving replica can contradict
 // the other shards, so all of them write what they have to the bucket and then start empty, as a
-// new cluster on that bucket would. After an interruption it can run again.
+// new cluster on that bucket would. After an interruption it can run again, but not after ErrIncomplete.
 func Run(ctx context.Context, c *admin.Client, options Options) error {
 	plan, err := c.Caller.PlanQuorums(ctx, options.Lost)
 	if err != nil {
@@ -152,7 +152,10 @@ func Run(ctx context.Context, c *admin.Client, options Options) error {
 		{"clearing shards", false, func() error { return run.clearShards(ctx) }},
 		{"resuming shards", false, func() error { return run.callShards(ctx, recoveryRequest{Step: stepResume}, nil) }},
 		{"restoring extended attributes", false, func() error { return run.restoreAnnotations(ctx) }},
-		{"printing the report", false, func() error { return run.deliverReport(ctx, options.PrintReport) }},
+		{"printing the report", false, func() (err error) {
+			report, err = run.deliverReport(ctx, options.PrintReport)
+			return err
+		}},
 	} {
 		if step.isExport && report.isExported { // some shards can be cleared already
 			continue
@@ -162,7 +165,7 @@ func Run(ctx context.Context, c *admin.Client, options Options) error {
 			return fmt.Errorf("%s failed; run duplexfs recover again: %w", step.name, err)
 		}
 	}
-	return nil
+	return report.checkCompleteness()
 }
 
 // findSystemShard returns nil unless plan continues the system shard from a minority.
@@ -217,16 +220,16 @@ func (r *recovery) restoreAnnotations(ctx context.Context) error {
 	return r.storeRootRows(ctx, namespace.ReportRow{Name: namespace.AnnotatingRowName})
 }
 
-// deliverReport deletes the stored report once printReport has succeeded.
-func (r *recovery) deliverReport(ctx context.Context, printReport func(*Report) error) error {
+// deliverReport deletes the stored report once printReport has succeeded, and returns it with the additions of that.
+func (r *recovery) deliverReport(ctx context.Context, printReport func(*Report) error) (*storedReport, error) {
 	report, err := r.readReport(ctx)
 	if err == nil {
 		err = printReport(report.Report)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return r.storeRows(ctx, report.deletions)
+	return report, r.storeRows(ctx, report.deletions)
 }
 
 // replyHandler runs under recovery.mutex. It may be nil.

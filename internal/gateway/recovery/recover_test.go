@@ -46,9 +46,9 @@ func TestRecoveryKeepsUnexportedChangesOfSurvivingReplica(t *testing.T) {
 
 	f.RequireCommandError("gateway 3 does not answer", "recover", "--lost", "2")
 	f.RequireCommandError("gateway 1 answers", "recover", "--lost", "1,2,3")
-	require.Len(t, admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3", "--dry-run").Shards, 12)
+	require.Len(t, runRecovery(f, "--lost", "2,3", "--dry-run").Shards, 12)
 	f.WaitForStatusText("shards without a leader: 13")
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3")
+	report := runRecovery(f, "--lost", "2,3")
 	require.Len(t, report.Exceptions, 1)
 	conflictCopy := report.Exceptions[0].ConflictKey
 
@@ -102,7 +102,7 @@ func TestRecoveryFromOutdatedReplicaNamesMissingSaves(t *testing.T) {
 
 	f.RequireCommandError("run duplexfs recover again", "recover", "--timeout", "8s")
 	var doubtfulPaths []string
-	for _, change := range admintest.GetReport[recovery.Report](f, "recover", "--audit-logs", auditLog).DoubtfulChanges {
+	for _, change := range runRecovery(f, "--audit-logs", auditLog).DoubtfulChanges {
 		doubtfulPaths = append(doubtfulPaths, change.Path)
 	}
 	require.Contains(t, doubtfulPaths, "denied/late")
@@ -145,7 +145,7 @@ func TestRecoveryUnderLoadKeepsOrNamesEveryAcknowledgedSave(t *testing.T) {
 		gateway.Kill()
 	}
 	stopWriters()
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "3,4,5", "--audit-logs", auditLog)
+	report := runRecovery(f, "--lost", "3,4,5", "--audit-logs", auditLog)
 	writers.Wait()
 
 	missingCount := 0

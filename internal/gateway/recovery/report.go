@@ -42,6 +42,23 @@ func newRecoveryReport() *Report {
 	}
 }
 
+// ErrIncomplete ends a recovery that has run all its steps, and whose report names a change that may not be in effect.
+var ErrIncomplete = errors.New("the cluster serves again, but the report names changes that are missing or in doubt")
+
+// checkCompleteness accepts the conflict copies of races and drafts, because those are the prescribed results.
+func (r *Report) checkCompleteness() error {
+	changeCount := len(r.UndeletedKeys) + len(r.DoubtfulChanges) + len(r.DoubtfulClusterChanges)
+	for _, save := range r.Exceptions {
+		if save.LossCause != "" || save.RefusalCause != "" {
+			changeCount++
+		}
+	}
+	if changeCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w (%d); keep the report, because it is not printed again", ErrIncomplete, changeCount)
+}
+
 // listRecoveredShards returns the data shards of r.completeUntil.
 func (r *recovery) listRecoveredShards() (shards []RecoveredShard) {
 	for shard := statemachine.ShardID(1); int(shard) <= r.Router.ShardCount(); shard++ {

@@ -56,7 +56,7 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 		err = readUncleared(ctx, leader, func(view *statemachine.View) {
 			reply.Remainder = *namespace.ScanDirectories(view, request.Cursor)
 		})
-		reply.Cursor = reply.Remainder.Next
+		reply.Cursor, reply.HasLostPage = reply.Remainder.Next, leader.HasSkippedLostPage()
 	case step == stepKeepUnpublished:
 		err = keepUnpublished(ctx, caller, request, reply)
 	case step == stepScanUndelivered:

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/admintest"
 )
@@ -17,7 +16,7 @@ func TestRecoverySkipsAThrottledKeyAndKeepsItsSave(t *testing.T) {
 	f.SetStoreFaults(control.Faults{Rules: []control.Rule{rule}})
 	f.RunScript(0, "echo save >throttled")
 	loseMajority(f)
-	report := admintest.GetReport[recovery.Report](f, "recover", "--lost", "2,3", "--skip", "throttled")
+	report := runRecovery(f, "--lost", "2,3", "--skip", "throttled")
 	require.Len(t, report.Exceptions, 1)
 	require.Contains(t, report.Exceptions[0].RefusalCause, "--skip")
 	require.Equal(t, "save", f.RunScript(0, `cat "$1"`, report.Exceptions[0].ConflictKey))

@@ -82,7 +82,7 @@ func TestRecoveryKeepsChangesWhoseMessagesAreNotDelivered(t *testing.T) {
 	f.RunScript(0, `perl -e 'chmod 0700, $ARGV[0] and mkdir $ARGV[1], 0700 and unlink "$ARGV[3]/removed"
 		and rename "$ARGV[3]/moved", "moved" or die $!' "$@"`, names...)
 
-	f.RequireCommand("recover", "--lost", fmt.Sprintf("%d,%d", lost[0], lost[1]))
+	runRecovery(f, "--lost", fmt.Sprintf("%d,%d", lost[0], lost[1]))
 	require.Equal(t, map[string]string{
 		"first": "saved", "moved": "saved", names[3] + "/kept": "saved", restricted + "/scan": "saved",
 	}, readObjects(f, ""))

@@ -138,10 +138,16 @@ func (p *Process) RunScript(script string) string {
 // RunTool runs an administrative command of duplexfs, and returns its JSON output.
 func (f *Fixture) RunTool(arguments ...string) string {
 	f.T.Helper()
+	output, err := f.TryTool(arguments...)
+	require.NoError(f.T, err, output)
+	return output
+}
+
+// TryTool returns the standard output and the standard error of a command of duplexfs.
+func (f *Fixture) TryTool(arguments ...string) (string, error) {
 	output, err := exec.CommandContext(f.T.Context(), f.Cluster.Config.Binary,
 		append(arguments, "--json", "--cluster", f.Cluster.InfoPath())...).CombinedOutput()
-	require.NoError(f.T, err, "%s", output)
-	return string(output)
+	return string(output), err
 }
 
 func (f *Fixture) PutObject(key, body string) (versionID string) {

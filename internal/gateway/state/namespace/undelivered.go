@@ -27,6 +27,8 @@ type Undelivered struct {
 	Resized []model.Location
 	// Next starts the next range, and is empty after the last one.
 	Next []byte
+	// Moved has the directories that lack their PrefixUpdate.
+	Moved []model.InodeID
 }
 
 // MarkerRepair has the state of a directory according to its entry.
@@ -88,6 +90,9 @@ func ScanUndelivered(reader kv.Reader, start []byte, applied []uint64) *Undelive
 			}
 			if change := markerChanged.DecodeEnvelope(envelope); change != nil {
 				found.Directories = append(found.Directories, change.File.Inode)
+			}
+			if update := PrefixUpdated.DecodeEnvelope(envelope); update != nil {
+				found.Moved = append(found.Moved, update.Directory)
 			}
 			found.Notices = append(found.Notices, keytable.DecodeNotices(envelope)...)
 		})

@@ -257,8 +257,8 @@ func (z *OrphanedDraft) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Undelivered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Directories)))
 	for za0001 := range z.Directories {
 		o, err = z.Directories[za0001].MarshalMsg(o)
@@ -292,6 +292,14 @@ func (z *Undelivered) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.Next)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Moved)))
+	for za0005 := range z.Moved {
+		o, err = z.Moved[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Moved", za0005)
+			return
+		}
+	}
 	return
 }
 
@@ -396,6 +404,27 @@ func (z *Undelivered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Moved")
+			return
+		}
+		if cap(z.Moved) >= int(zb0006) {
+			z.Moved = (z.Moved)[:zb0006]
+		} else {
+			z.Moved = make([]model.InodeID, zb0006)
+		}
+		for za0005 := range z.Moved {
+			bts, err = z.Moved[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moved", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -426,6 +455,9 @@ func (z *Undelivered) Msgsize() (s int) {
 	for za0004 := range z.Resized {
 		s += z.Resized[za0004].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Next)
+	s += msgp.BytesPrefixSize + len(z.Next) + msgp.ArrayHeaderSize
+	for za0005 := range z.Moved {
+		s += z.Moved[za0005].Msgsize()
+	}
 	return
 }
