@@ -38,9 +38,10 @@ A prefix of 2,000 reads/s, 1,500 `stat`/s and 450 PUT/s, 3 gateways on 4 shared 
 |---|---|---|
 | Feed stalled for 35 s | 23 to 60 `stat`/s, over 20,000 reads/s | 1,500 `stat`/s, 1,343 reads/s |
 | Bucket disconnected for 35 s | The same | 1,460 `stat`/s from 30 s after it. In a run beside other tests, 742 to 1,699 until 80 s after it |
+| Feed stalled for 6 minutes, with 181,000 events | Not run | About 550 `stat`/s during it, under 200 for 35 s after it, then 1,500. No call failed in the last 75 s |
 | One gateway cut off for 30 s | The same | Never below 1,480 `stat`/s |
 
-These builds also had the new schedule of lost checks, and the last two the cheaper imports of old events. None was
+These builds also had the new schedule of lost checks, and all but the first the cheaper imports of old events. None was
 measured alone on the real system. In the simulation of `read_limit_test.go`, 650 readers against 1,000 reads/s get under
 700 refusals a second instead of 42,000.
 

@@ -21,7 +21,7 @@ Its own late events extend that. With this, 0 of 40 documents were old.
 
 At first an outage made only that shard stale. The test then failed in 3 of 8 runs, with old documents on shards that had never lost their quorum: their imports
 had waited for the shard of a parent directory. Counting any outage for all shards fixed that, but a listing of the root then failed during the outage, in 4 of 4 runs,
-because its check needs the shards of its subdirectories. So a continuing outage counts for the directories whose prefixes lead through that shard, and one that has ended counts for all.
+because its check needs the shards of its subdirectories. So a continuing outage counts for the directories whose prefixes lead through that shard, and one that has ended counted for all, [until that spread an overload](../bugs/one-late-shard-made-the-cluster-stale.md).
 
 ## Not covered
 

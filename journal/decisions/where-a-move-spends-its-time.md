@@ -16,7 +16,7 @@ Only the counts and the CPU times are reliable. The full size was not run.
 
 ## The limit
 
-The 4 cores were busy throughout, and the feed stayed within 2 s. At 1.07 ms per file, 3 million files need 3,200 s of CPU,
+While keys moved, the run used about 3.5 of those cores, and the feed stayed within 2 s. At 1.07 ms per file, 3 million files need 3,200 s of CPU,
 which is 100 s on 32 cores without any generator or other load. So one machine cannot meet the aim; 90 s need 25 cores for the
 gateways alone. The crash adds the 25 s for which unknown outcomes wait, but only to the keys in flight, so it lengthens
 only a move that would have ended by then. [The profile](move-pacing.md) is flat. A store that accepts 3,500 writes a second

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"duplexfs.dev/duplexfs/internal/api/dirlease"
-	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
@@ -35,10 +34,11 @@ func (s *Server) grantRenewals(conn *rpc.Conn, renewals []dirlease.Renewal) ([]*
 			"the request has %d renewals for %d shards", len(renewals), s.Node.ShardCount())
 	}
 	grants := make([]*dirlease.Grant, len(renewals))
-	if conn.Identity().Role != pki.RoleNode && s.isFeedStale() { // The lookups of a host must check the bucket.
-		return grants, nil
-	}
+	isHost := conn.Identity().Role != pki.RoleNode
 	for index, renewal := range renewals {
+		if isHost && s.Syncer.IsShardStale(renewal.Shard) { // The lookups of a host must check the bucket.
+			continue
+		}
 		term, err := s.getServingTerm(renewal.Shard)
 		if err == nil && term.leader.Read(endedContext, func(*statemachine.View) {}) == nil {
 			grants[index] = new(term.directories.Grant(conn, renewal.Version, 0, 0))
@@ -46,6 +46,3 @@ func (s *Server) grantRenewals(conn *rpc.Conn, renewals []dirlease.Renewal) ([]*
 	}
 	return grants, nil
 }
-
-// isFeedStale asks about a location that is never checked.
-func (s *Server) isFeedStale() bool { return s.Syncer.NeedsCheck(model.Location{}) }

@@ -21,7 +21,8 @@ func (c *call) leasePage(ctx context.Context, request *protocol.PageRequest) (*p
 			"a lease of %d entries for %v exceeds the limit of %d entries for %v",
 			request.Limit, request.Duration, protocol.MaxLeasedEntryCount, statemachine.MaxReadLease)
 	}
-	if c.isFeedStale() || c.identity.RootSquash { // Each lookup of a squashed host needs a check.
+	// Each lookup of a squashed host needs a check.
+	if c.Syncer.IsShardStale(c.term.leader.Shard) || c.identity.RootSquash {
 		return &protocol.Page{}, nil
 	}
 	if err := c.preparePrefixCheck(ctx, request.Directory); err != nil {

@@ -275,3 +275,5 @@ func TestPageOfOneNameCoversAndChecksOnlyThatName(t *testing.T) {
 	_, isScheduled := f.syncer.usedNames.Load(model.Location{Directory: directory})
 	require.False(t, isScheduled)
 }
+
+func (s *fakeSyncer) IsShardStale(statemachine.ShardID) bool { return s.isStale.Load() }

@@ -96,6 +96,8 @@ type Syncer interface {
 	AdmitExport(
 		ctx context.Context, shard statemachine.ShardID, host string, directory model.InodeID, fileSize uint64,
 	) error
+	// IsShardStale reports whether imports are so late that hosts must not cache the entries of shard.
+	IsShardStale(shard statemachine.ShardID) bool
 	// NeedsCheck reports whether imports are so late that a read of location must use CheckName or, if it has
 	// no name, ListDirectory with refresh.
 	NeedsCheck(location model.Location) bool

@@ -13,8 +13,15 @@ import (
 // pathTimeout bounds the wait for a shard that is unavailable and not yet stale.
 const pathTimeout = time.Second
 
+// IsShardStale reports whether the directories of shard can be too late for a host to cache their entries. It does not
+// block.
+func (s *Service) IsShardStale(shard statemachine.ShardID) bool {
+	shards := s.health.Shards
+	return s.health.Feed.IsStale() || shards.IsAnyStale() && (shards.IsStale(shard) || shards.HasAnyOutage())
+}
+
 // isFeedStaleFor reports whether the events of the keys in directory can be too late for a read without a check.
-// The directory 0 asks whether the feed or a shard is stale. For another it can block while some shard is.
+// For the directory 0 any stale shard counts. For another it can block while some shard has an outage.
 func (s *Service) isFeedStaleFor(directory model.InodeID) bool {
 	if s.health.Feed.IsStale() || directory != 0 && s.hasImportBacklog(directory) {
 		return true
@@ -29,13 +36,13 @@ func (s *Service) isFeedStaleFor(directory model.InodeID) bool {
 	_ = s.node.ReadLocal(directory.Home(), func(view *statemachine.View) {
 		record, _ = namespace.LoadDirectory(view, directory)
 	})
-	if record == nil {
+	if record == nil || s.health.Shards.IsStale(model.GetPrefixShard(record.Prefix, s.node.ShardCount())) {
 		return true
 	}
-	return s.isPathStale(directory, record.Prefix)
+	return s.health.Shards.HasAnyOutage() && s.isPathStale(directory, record.Prefix)
 }
 
-// isPathStale reports whether an import below prefix can need a stale shard. It needs the shard of each prefix on the
+// isPathStale reports whether an import below prefix can wait for an outage. It needs the shard of each prefix on the
 // path, and the home of each directory, which differ after a rename. A path that does not lead to directory is stale.
 func (s *Service) isPathStale(directory model.InodeID, prefix string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), pathTimeout)
@@ -43,7 +50,7 @@ func (s *Service) isPathStale(directory model.InodeID, prefix string) bool {
 	names, current := keymap.EncodePrefix(prefix), model.RootDirectory
 	for depth := 0; ; depth++ {
 		keyShard := model.GetPrefixShard(keymap.DecodePrefix(names[:depth]), s.node.ShardCount())
-		if s.health.Shards.IsStale(keyShard) || s.health.Shards.IsStale(current.Home()) {
+		if s.health.Shards.HasOutage(keyShard) || s.health.Shards.HasOutage(current.Home()) {
 			return true
 		}
 		if depth == len(names) {

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
@@ -33,7 +35,9 @@ type FeedLag struct {
 	canaryTime time.Duration
 	// eventAges has one sample per key in the current interval. medianAge is that of the previous one.
 	eventAges map[string]time.Duration
-	medianAge time.Duration
+	// sampleMask selects the keys of eventAges by their hash, so that they come from the whole interval.
+	sampleMask uint64
+	medianAge  time.Duration
 	// shardAges and lateShards are eventAges and medianAge for each shard. The latter has only stale shards.
 	shardAges  map[statemachine.ShardID]map[string]time.Duration
 	lateShards []lateShard
@@ -66,9 +70,18 @@ func (f *FeedLag) GetLag() time.Duration {
 func (f *FeedLag) RecordEvent(key string, eventTime time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if !eventTime.IsZero() && len(f.eventAges) < maxSampledKeyCount {
-		f.eventAges[key] = time.Since(eventTime)
+	if eventTime.IsZero() || f.isOmitted(key, 0) {
+		return
 	}
+	f.eventAges[key] = time.Since(eventTime)
+	if len(f.eventAges) > maxSampledKeyCount {
+		f.sampleMask = 2*f.sampleMask + 1
+		maps.DeleteFunc(f.eventAges, f.isOmitted)
+	}
+}
+
+func (f *FeedLag) isOmitted(key string, _ time.Duration) bool {
+	return xxhash.Sum64String(key)&f.sampleMask != 0
 }
 
 // RecordShardEvent is RecordEvent for the lag of the shard of key.
@@ -145,6 +158,7 @@ func (f *FeedLag) finishInterval() {
 		clear(ages)
 	}
 	clear(f.eventAges)
+	f.sampleMask = 0
 	f.mutex.Unlock()
 	lag := f.GetLag()
 	if isStale := lag > maxFeedLag; f.isStale.Swap(isStale) != isStale {

@@ -50,4 +50,29 @@ func TestLateEventsOfOneShardMakeOnlyThatShardStale(t *testing.T) {
 	require.True(t, shards.IsAnyStale())
 	require.True(t, shards.IsStale(1))
 	require.False(t, shards.IsStale(2))
+	require.False(t, shards.HasAnyOutage(), "the directories below those of the shard do not wait for its events")
+}
+
+func TestEndedOutageCountsOnlyForThePathsThroughItsShard(t *testing.T) {
+	shards := newShardLags(2)
+	shards.lags[1].ServiceTime -= 2 * maxFeedLag
+	for range 2 { // The first report ends the outage.
+		shards.addReport(&canaryReport{ServedShards: []uint32{1, 2}})
+		require.True(t, shards.IsStale(1) && shards.HasOutage(1) && shards.HasAnyOutage())
+		require.False(t, shards.IsStale(2) || shards.HasOutage(2))
+	}
+}
+
+func TestOneBatchOfOldEventsDoesNotMakeABusyFeedStale(t *testing.T) {
+	feed := newFeedLag()
+	feed.recordCanary(clock.Now())
+	for index := range 2 * maxSampledKeyCount {
+		feed.RecordEvent(fmt.Sprint("old", index), time.Now().Add(-2*maxFeedLag))
+	}
+	for index := range 20 * maxSampledKeyCount {
+		feed.RecordEvent(fmt.Sprint("new", index), time.Now())
+	}
+	require.LessOrEqual(t, len(feed.eventAges), maxSampledKeyCount)
+	feed.finishInterval()
+	require.False(t, feed.IsStale())
 }

@@ -43,4 +43,6 @@ type shardLag struct {
 	ServiceTime time.Duration
 	// Until LateUntil, the events of the shard from LateSince on can still be in the queue.
 	LateSince, LateUntil time.Duration
+	// Until OutageUntil, the events of other shards that have waited for this one can be in the queue too.
+	OutageUntil time.Duration
 }

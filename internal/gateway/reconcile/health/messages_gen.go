@@ -17,11 +17,11 @@ func (z *canaryLag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsMeasured)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
 	for za0001 := range z.Shards {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendDuration(o, z.Shards[za0001].ServiceTime)
-		o = msgp.AppendDuration(o, z.Shards[za0001].LateSince)
-		o = msgp.AppendDuration(o, z.Shards[za0001].LateUntil)
+		o, err = z.Shards[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards", za0001)
+			return
+		}
 	}
 	o = msgp.AppendMapHeader(o, uint32(len(z.Directories)))
 	for za0002, za0003 := range z.Directories {
@@ -68,65 +68,31 @@ func (z *canaryLag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Shards = make([]shardLag, zb0002)
 		}
 		for za0001 := range z.Shards {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Shards[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Shards[za0001].ServiceTime, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Shards", za0001, "ServiceTime")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Shards[za0001].LateSince, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Shards", za0001, "LateSince")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Shards[za0001].LateUntil, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Shards", za0001, "LateUntil")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Directories")
 			return
 		}
 		if z.Directories == nil {
-			z.Directories = make(map[string]time.Duration, zb0004)
+			z.Directories = make(map[string]time.Duration, zb0003)
 		} else if len(z.Directories) > 0 {
 			clear(z.Directories)
 		}
 		var field []byte
 		_ = field
-		for zb0004 > 0 {
+		for zb0003 > 0 {
 			var za0003 time.Duration
-			zb0004--
+			zb0003--
 			var za0002 string
 			za0002, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -157,7 +123,11 @@ func (z *canaryLag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *canaryLag) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Shards) * (33 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize)) + msgp.MapHeaderSize
+	s = 1 + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Shards {
+		s += z.Shards[za0001].Msgsize()
+	}
+	s += msgp.MapHeaderSize
 	if z.Directories != nil {
 		for za0002, za0003 := range z.Directories {
 			_ = za0003
@@ -458,13 +428,14 @@ func (z lateShard) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z shardLag) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *shardLag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendDuration(o, z.ServiceTime)
 	o = msgp.AppendDuration(o, z.LateSince)
 	o = msgp.AppendDuration(o, z.LateUntil)
+	o = msgp.AppendDuration(o, z.OutageUntil)
 	return
 }
 
@@ -501,6 +472,14 @@ func (z *shardLag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OutageUntil, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OutageUntil")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -514,7 +493,7 @@ func (z *shardLag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z shardLag) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize
+func (z *shardLag) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize
 	return
 }

@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,22 +18,24 @@ const (
 	catchUpTime = 16 * time.Second
 	// minOutageTime is the shortest interval between two reports of a shard that counts as an outage.
 	minOutageTime = 5 * canaryInterval
-	// serviceCheckTimeout is how long a leader has to prove that it has its quorum.
-	serviceCheckTimeout = canaryInterval / 4
+	// serviceCheckTimeout is how long a leader has to prove that it has its quorum. A busy one is not out of service.
+	serviceCheckTimeout = canaryInterval
 )
 
 // ShardLags knows how late the events of each shard can be. The events of a shard without a quorum return to the
 // queue, while canaries and the events of other shards pass, so FeedLag does not show them.
 //
 // Each gateway reports the shards that it serves to the sender of canaries, and gets that one's table in the reply.
-// A new leader therefore knows how long its shard was out of service before it answers any call. Once an outage
-// ends it counts for every shard, because an import needs the shards of all directories above its key.
+// A new leader therefore knows how long its shard was out of service before it answers any call. An outage
+// also counts for the directories below those of its shard, because an import needs all directories above its key.
+// A backlog of events does not.
 type ShardLags struct {
 	// firstStaleTime is the earliest clock.Now() at which the table can show a stale shard.
 	firstStaleTime atomic.Int64
 
 	mutex sync.Mutex
-	// lags is indexed by shard. The system shard has no events, so its element holds the last outage of any other.
+	// lags is indexed by shard. The system shard has no events, and its element is late only in the table of a gateway
+	// of cluster version 4. It then counts for all shards.
 	lags []shardLag
 }
 
@@ -58,7 +61,7 @@ func (l *shardLag) markLate(eventTime, now time.Duration) {
 }
 
 func (l shardLag) shift(offset time.Duration) shardLag {
-	return shardLag{l.ServiceTime + offset, l.LateSince + offset, l.LateUntil + offset}
+	return shardLag{l.ServiceTime + offset, l.LateSince + offset, l.LateUntil + offset, l.OutageUntil + offset}
 }
 
 // IsAnyStale reports whether IsStale holds for some shard. It takes no lock while every shard is in service.
@@ -82,6 +85,26 @@ func (s *ShardLags) IsStale(shard statemachine.ShardID) bool {
 	}
 	lag, lastOutage := s.lags[shard], s.lags[statemachine.SystemShard]
 	return max(now-lag.ServiceTime, lag.getBacklogAge(now), lastOutage.getBacklogAge(now)) > maxFeedLag
+}
+
+// HasOutage reports whether the events that have waited for shard can be over maxFeedLag late.
+func (s *ShardLags) HasOutage(shard statemachine.ShardID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int(shard) >= len(s.lags) || s.lags[shard].hasOutage(clock.Now())
+}
+
+// HasAnyOutage reports whether HasOutage holds for some shard.
+func (s *ShardLags) HasAnyOutage() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := clock.Now()
+	return s.lags[statemachine.SystemShard].getBacklogAge(now) > maxFeedLag ||
+		slices.ContainsFunc(s.lags[1:], func(lag shardLag) bool { return lag.hasOutage(now) })
+}
+
+func (l shardLag) hasOutage(now time.Duration) bool {
+	return now-l.ServiceTime > maxFeedLag || now < l.OutageUntil && l.getBacklogAge(now) > maxFeedLag
 }
 
 // getMaxLag is about canaryInterval while all shards are in service. It requires s.mutex.
@@ -118,13 +141,18 @@ func (s *ShardLags) addReport(report *canaryReport) []shardLag {
 		if int(shard) < len(s.lags) {
 			lag := &s.lags[shard]
 			if now-lag.ServiceTime > minOutageTime {
-				s.lags[statemachine.SystemShard].markLate(lag.ServiceTime, now)
+				slog.Warn("a shard is in service again", "shard", shard, "outage", now-lag.ServiceTime)
+				lag.markLate(lag.ServiceTime, now)
+				lag.OutageUntil = lag.LateUntil
 			}
 			lag.ServiceTime = now
 		}
 	}
 	for _, late := range report.LateShards {
 		if int(late.Shard) < len(s.lags) {
+			if s.lags[late.Shard].getBacklogAge(now) <= maxFeedLag {
+				slog.Warn("the events of a shard are late, so its lookups check the bucket", "shard", late.Shard, "lag", late.Age)
+			}
 			s.lags[late.Shard].markLate(now-late.Age, now)
 		}
 	}
