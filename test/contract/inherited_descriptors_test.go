@@ -15,6 +15,7 @@ func TestScriptReadsWhatItHasWrittenToItsRedirectedOutput(t *testing.T) {
 		"last command":  {`echo today; exec cp doc copy`, "today\n", "today\n"},
 		"pipeline":      {`echo today; cat doc | cat > copy; echo more`, "today\n", "today\nmore\n"},
 		"longer":        {`echo today and tomorrow; cat doc > copy; :`, "today and tomorrow\n", "today and tomorrow\n"},
+		"size by name":  {`echo today; stat -c %s doc > copy; :`, "6\n", "today\n"},
 		"truncation":    {`cp doc copy; echo today`, "", "today\n"},
 		"child appends": {`echo a; sh -c 'echo x >> doc'; cp doc copy; :`, "a\nx\n", "a\nx\n"},
 		"child edits":   {`echo today; sh -c 'printf T 1<> doc'; cp doc copy; :`, "Today\n", "Today\n"},
@@ -36,6 +37,8 @@ descriptor = os.open(local + "doc", os.O_WRONLY | os.O_TRUNC)
 os.write(descriptor, b"today")
 require_equal(subprocess.check_output(["cat", local + "doc"], pass_fds=[descriptor]), b"today")
 require_equal(subprocess.check_output(["cat", local + "doc"]), b"yesterday")
+require_equal(subprocess.check_output(["stat", "-c%s", local + "doc"], pass_fds=[descriptor]), b"5\n")
+require_equal(os.stat(local + "doc").st_size, 9)
 os.set_inheritable(descriptor, True)
 require_equal([read_file(host + "doc") for host in (local, remote)], [b"yesterday"] * 2)
 os.close(descriptor)`)

@@ -241,6 +241,7 @@ func (m *model) applyToPath(o operation) prediction {
 	case "stat":
 		h := m.openHandle(target, unix.O_RDONLY)
 		defer h.removeFromFile()
+		m.inheritChanges(h)
 		return convertToSizes(m.readHandle(h))
 	case "truncate":
 		h := m.openHandle(target, unix.O_WRONLY)

@@ -1,5 +1,7 @@
 package handle
 
+import "duplexfs.dev/duplexfs/internal/api/model"
+
 // preview is what a handle without changes sees of the unsaved content of another handle on its host.
 type preview struct {
 	// shown is the draft of writer. If writer is nil, it is a frozen copy.
@@ -52,12 +54,18 @@ func (h *Handle) canPreview(writer *Handle) bool {
 		h.base.Stat.Revision == writer.base.Stat.Revision && writer.kind != Appended
 }
 
+// HasInheritableChanges reports whether h has changes of revision that only InheritChanges can show.
+func (h *Handle) HasInheritableChanges(revision model.Revision) bool {
+	hasChanges := h.kind > Appended || h.IsBare() && !h.hasBaseContent()
+	return (h.state == Dirty || h.state == Saving) && hasChanges && h.IsAttached() && !h.IsVisible() &&
+		!h.isUnfinished && !h.isOvertaken && h.base.Stat.Revision == revision
+}
+
 // CanInherit reports whether InheritChanges would show h anything of writer. A writable h follows a bare resize when
 // its own save does.
 func (h *Handle) CanInherit(writer *Handle) bool {
-	hasChanges := writer.HasWrites() || writer.IsBare() && !writer.hasBaseContent() && !h.isWritable
-	return (writer.state == Dirty || writer.state == Saving) && hasChanges && writer.IsAttached() &&
-		!writer.isUnfinished && !writer.isOvertaken && h.canPreview(writer)
+	return writer.HasInheritableChanges(h.base.Stat.Revision) && (writer.HasWrites() || !h.isWritable) &&
+		h.canPreview(writer)
 }
 
 // InheritChanges is StartPreview for changes that are not visible, because they replace bytes. h has read nothing yet.

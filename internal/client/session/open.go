@@ -27,9 +27,8 @@ type OpenOptions struct {
 	// OnChange, if not nil, is called when GetStat or Refresh may give another result, other than by a write through
 	// the same handle. It runs under the Session's mutex, so it must neither block nor call the Session.
 	OnChange func()
-	// IsInherited, if not nil, reports whether the caller has inherited a descriptor of other, whose unsaved changes
-	// the open then reads. It runs without the Session's mutex.
-	IsInherited func(other *File, openTime time.Duration) bool
+	// IsInherited, if not nil, selects the File whose unsaved changes the open reads.
+	IsInherited InheritanceCheck
 	// CallID is that of protocol.CreateRequest.
 	CallID uint64
 }
@@ -195,23 +194,6 @@ func (f *File) finishOpen(ctx context.Context, caller Caller, options *OpenOptio
 		h.recordOpen(caller.Actor)
 	}
 	return nil
-}
-
-// inheritChanges shows h the unsaved changes of the newest writer that isInherited accepts, as in
-// `exec > f; echo x; gzip f`. It can release the mutex.
-func (h *openHandle) inheritChanges(isInherited func(*File, time.Duration) bool) {
-	writers := h.inode.listWriters(func(other *openHandle) bool { return other != h && h.CanInherit(other.Handle) })
-	for _, writer := range slices.Backward(writers) {
-		files, openTime := slices.Clone(writer.files), writer.openTime
-		hasDescriptor := func() bool {
-			return slices.ContainsFunc(files, func(other *File) bool { return isInherited(other, openTime) })
-		}
-		if h.session.ask(hasDescriptor, false) && h.InheritChanges(writer.Handle) {
-			writer.isInherited = true
-			h.notifyChange()
-			return
-		}
-	}
 }
 
 // saveAncestorHandles precedes a truncating open. The visible bytes that the caller's ancestors have written, such as

@@ -18,6 +18,16 @@ func (t Thread) HasInherited(
 	if !t.MayHaveInherited(opener) {
 		return false
 	}
+	isMatch := func(owner Thread, found descriptor) bool {
+		return found.flags&unix.O_ACCMODE != unix.O_RDONLY &&
+			(slices.Contains(inodes, found.inode) || found.inode == unknownInode) && isSame(owner, found.number)
+	}
+	if t.GetProcess() == opener {
+		return slices.ContainsFunc([]int{unix.Stdout, unix.Stderr}, func(number int) bool {
+			found, isOpen := t.readDescriptor(number)
+			return isOpen && isMatch(t, found)
+		})
+	}
 	for index, process := range t.ListAncestry() {
 		if process != opener && process.GetStartTime()+clockTick < openTime {
 			return false
@@ -25,18 +35,12 @@ func (t Thread) HasInherited(
 		live, isInspected := process.findLiveThread(), false
 		for found := range live.readDescriptors() {
 			isInspected = true
-			isPassedOn := found.flags&unix.O_CLOEXEC == 0
-			if index == 0 {
-				isPassedOn = process != opener || found.number <= unix.Stderr
-			}
-			isCandidate := found.flags&unix.O_ACCMODE != unix.O_RDONLY &&
-				(slices.Contains(inodes, found.inode) || found.inode == unknownInode)
-			if isPassedOn && isCandidate && isSame(live, found.number) {
+			if (index == 0 || found.flags&unix.O_CLOEXEC == 0) && isMatch(live, found) {
 				return true
 			}
 		}
 		if process == opener {
-			return !isInspected && index > 0
+			return !isInspected
 		}
 	}
 	return false

@@ -75,6 +75,9 @@ func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.Att
 		return s.describeOpenNode(input, target, &view.stat, hasLookup, out)
 	case !isCurrent:
 		stat, err = s.session.GetStat(view.ref)
+		if err == nil && hasLookup {
+			s.session.AddInheritedChanges(&stat, s.newInheritanceCheck(getThread(header), stat.Inode))
+		}
 	}
 	if remote.IsGone(err) {
 		s.replyAttributes(header, &view.stat, out)

@@ -1,6 +1,7 @@
 package fuseserver
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/mount/caller"
 )
@@ -60,14 +62,20 @@ func (s *server) newCoverageCheck(thread caller.Thread, locked *node) func(*sess
 	}
 }
 
-// newInheritanceCheck returns the session.OpenOptions.IsInherited of an open of target by thread.
-func (s *server) newInheritanceCheck(thread caller.Thread, target *node) func(*session.File, time.Duration) bool {
+// newInheritanceCheck returns the check of thread for the file id.
+func (s *server) newInheritanceCheck(thread caller.Thread, id model.InodeID) session.InheritanceCheck {
 	return func(other *session.File, openTime time.Duration) bool {
 		isOther := func(owner caller.Thread, descriptor int) bool {
 			opened := s.identifyDescription(owner, descriptor)
 			return opened == nil && thread.IsDescendantOf(getOpener(other)) || opened != nil && opened.file == other
 		}
-		return thread.HasInherited(getOpener(other), openTime, s.listNumbers(target), isOther)
+		var numbers []uint64
+		s.mutex.Lock()
+		for _, opened := range cmp.Or(s.files[id], &fileNodes{}).open {
+			numbers = append(numbers, opened.number)
+		}
+		s.mutex.Unlock()
+		return thread.HasInherited(getOpener(other), openTime, numbers, isOther)
 	}
 }
 

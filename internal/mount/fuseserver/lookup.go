@@ -35,6 +35,8 @@ type lookup struct {
 	entry     session.Entry
 	// isRepeatable means that entry also answers the next lookup of call. See expectRepetition.
 	isRepeatable bool
+	// hasInheritedChanges means that entry describes changes that other processes must not see.
+	hasInheritedChanges bool
 	// mayMount means that a mount on the file can follow.
 	mayMount bool
 }
@@ -160,7 +162,7 @@ func (s *server) prepareLookup(request *lookup) (options remote.LookupOptions, i
 	checkID, next := s.prepareEarlyCheck(request, check, expectsFile)
 	if previous != nil && previous.isRepeatable && isRecent &&
 		previous.call == request.call && previous.location == request.location {
-		request.entry = previous.entry
+		request.entry, request.hasInheritedChanges = previous.entry, previous.hasInheritedChanges
 		return options, true
 	}
 	// Without an entry, an open with O_CREAT locks the directory, which must not wait for a check of the bucket.
@@ -194,6 +196,8 @@ func (s *server) fetchEntry(header *fuse.InHeader, request *lookup, options remo
 	if stat.Kind == model.KindFile && !request.call.IsKnown() {
 		request.readCall()
 	}
+	request.hasInheritedChanges = stat.Kind == model.KindFile &&
+		s.session.AddInheritedChanges(stat, s.newInheritanceCheck(request.thread, stat.Inode))
 	request.mayMount = request.call.IsMount() ||
 		stat.Kind == model.KindFile && (request.isPathOpen() || !request.call.IsKnown()) && request.thread.MayMount()
 	return nil
@@ -231,7 +235,7 @@ func (s *server) replyFile(request *lookup, out *fuse.EntryOut) (replacesEntry b
 	case stat.Kind == model.KindFile && request.isPathOpen() && !s.config.SharesOpens:
 		selected = s.reserveNode(request.location, stat, thread)
 	default:
-		selected = s.selectFileNode(request.location, stat, thread, request.isRetry)
+		selected = s.selectFileNode(request.location, stat, thread, request.isRetry || request.hasInheritedChanges)
 	}
 	if request.mayMount {
 		selected.mount.recordLookup(request)

@@ -134,7 +134,7 @@ func (s *server) openFile(input *fuse.OpenIn, opened *description, history openH
 	options.CheckAccess = func(attributes model.Attributes) error { return s.checkOpenAccess(input, &view, attributes) }
 	options.Entry, options.Fallback = history.entry, history.fallback
 	if input.Flags&openFlagExecute == 0 { // execve can lock the /proc files of its caller.
-		options.IsInherited = s.newInheritanceCheck(getThread(header), opened.node)
+		options.IsInherited = s.newInheritanceCheck(getThread(header), view.stat.Inode)
 	}
 	if view.file != nil && (isRunAgain || s.isReopen(input, &view, history)) {
 		opened.file, err = view.file.Reopen(newCaller(header, 0), options)
