@@ -18,12 +18,9 @@ func (c *call) checkTarget(ctx context.Context, target engine.Target) *namespace
 	ctx, cancel := context.WithTimeout(ctx, targetCheckTimeout)
 	defer cancel()
 	origin, id := makeOrigin(c.identity), target.Location.Directory
-	if id.Home() != c.term.leader.Shard {
-		// The local replica saves two round trips. If it has a former prefix, the new key stays unchecked.
-		_ = c.Node.ReadLocal(id.Home(), func(view *statemachine.View) {
-			target.Directory, _ = namespace.LoadDirectory(view, id)
-		})
-	}
+	_ = c.Node.ReadLocal(id.Home(), func(view *statemachine.View) { // The HEAD then waits for no other gateway.
+		target.Directory, _ = namespace.LoadDirectory(view, id)
+	})
 	var err error
 	if target.Directory != nil {
 		err = origin.CheckPrefix(target.Directory.Prefix)

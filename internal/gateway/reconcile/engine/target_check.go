@@ -28,6 +28,42 @@ type Target struct {
 	MayReplace bool
 }
 
+// targetState is what one check has read.
+type targetState struct {
+	newest bucket.NewestVersion
+	// source and record may be nil. prefix is the current one of the directory.
+	source *bucketsync.EntrySummary
+	record *keytable.RecordReply
+	prefix string
+}
+
+// readTargetState sends the HEAD of key, the key of target in directory, and overlaps all queries with it. A rename
+// does not wait for another shard here. If that has a newer prefix, its new key stays unchecked.
+func (e *Engine) readTargetState(
+	ctx context.Context, target Target, directory *namespace.Directory, key string,
+) (*targetState, error) {
+	state := &targetState{prefix: directory.Prefix}
+	return state, e.runBoth(ctx,
+		func(ctx context.Context) (err error) {
+			state.newest, err = e.Store.HeadNewest(ctx, key)
+			return err
+		},
+		func(ctx context.Context) (err error) {
+			if target.Source != nil {
+				state.source, err = e.GetSummary(ctx, *target.Source)
+			}
+			if err != nil || target.Source != nil && target.Source.Directory.Home() != directory.ID.Home() {
+				return err
+			}
+			current, err := e.GetCurrentDirectory(ctx, directory.ID)
+			if err == nil {
+				state.prefix = current.Prefix
+				state.record, err = e.getRecord(ctx, key)
+			}
+			return err
+		})
+}
+
 // CheckTarget imports the changes of the key of target that precede the call. It returns nil if that name has no key.
 func (e *Engine) CheckTarget(ctx context.Context, target Target) (*namespace.TargetCheck, error) {
 	var err error
@@ -42,19 +78,16 @@ func (e *Engine) CheckTarget(ctx context.Context, target Target) (*namespace.Tar
 	if len(key) > directory.KeyLimit || IsReserved(key) || !keymap.IsCanonical(target.Location.Name) {
 		return nil, nil
 	}
-	var source *bucketsync.EntrySummary
-	if target.Source != nil {
-		source, err = e.GetSummary(ctx, *target.Source)
-		if source == nil {
-			return nil, err
-		}
-		if source.Stat.Kind == model.KindDirectory {
-			return e.checkTargetPrefix(ctx, directory.GetKey(target.Location.Name, model.KindDirectory))
-		}
-	}
-	newest, err := e.Store.HeadNewest(ctx, key)
-	if err != nil {
+	state, err := e.readTargetState(ctx, target, directory, key)
+	newest, source := state.newest, state.source
+	switch {
+	case err != nil || target.Source != nil && source == nil:
 		return nil, err
+	case state.prefix != directory.Prefix:
+		target.Directory = nil
+		return e.CheckTarget(ctx, target)
+	case source != nil && source.Stat.Kind == model.KindDirectory:
+		return e.checkTargetPrefix(ctx, directory.GetKey(target.Location.Name, model.KindDirectory))
 	}
 	check := &namespace.TargetCheck{KeyHash: xxhash.Sum64String(key)}
 	if !newest.IsIDKnown || newest.ID == bucket.NullVersion {
@@ -64,6 +97,9 @@ func (e *Engine) CheckTarget(ctx context.Context, target Target) (*namespace.Tar
 	}
 	// A PUT that can be newer than the source has raced with it, and keeps the name.
 	if target.MayReplace && newest.Object != nil && !e.precedesChange(newest.Object, &source.Stat) {
+		return check, nil
+	}
+	if state.record != nil && isVersion(newest.Object, state.record.Record.Base.MakeRef(key)) {
 		return check, nil
 	}
 	isKnown, err := e.isKnownVersion(ctx, key, newest.Object)
