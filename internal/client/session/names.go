@@ -186,6 +186,11 @@ func (s *Session) LinkFile(caller Caller, request *protocol.LinkRequest) (model.
 
 func (s *Session) linkFile(ctx context.Context, caller Caller, request *protocol.LinkRequest) (model.Stat, error) {
 	err := s.saveBeforeRename(ctx, caller, request.File.Inode, true)
+	if file := s.inodes[request.File.Inode]; file != nil && s.config.SharesOpens {
+		for _, creator := range file.listWriters((*openHandle).needsFirstSave) { // Its opens count as one writer.
+			err = cmp.Or(err, creator.save(ctx, &saveOptions{caller: caller}))
+		}
+	}
 	if err != nil {
 		return model.Stat{}, err
 	}

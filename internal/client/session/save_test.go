@@ -35,6 +35,7 @@ func TestSaves(t *testing.T) {
 		"rename saves the writes of its caller":            checkRenameSaves,
 		"handles of a removed file still share it":         checkRemovedFile,
 		"shared open joins across an edit of another host": checkSharedOpenAfterEdit,
+		"link saves the new file of another shared open":   checkSharedLink,
 		"shared opens have one draft":                      checkSharedOpens,
 	})
 }
@@ -315,4 +316,13 @@ func checkCloseDuringSiblingSave(f *fixture) {
 		return wasClosedDuringSave
 	})
 	assert.Equal(f.t, expected, f.addHost().readFile("log"))
+}
+
+func checkSharedLink(f *fixture) {
+	local := f.addHostWith(func(config *Config) { config.SharesOpens = true })
+	created := local.create(parent, "doc", forEditing)
+	local.write(parent, created, 0, "new")
+	_, err := local.LinkFile(stranger, &protocol.LinkRequest{File: created.GetFileRef(), Location: local.locate("link")})
+	require.NoError(f.t, err)
+	assert.Equal(f.t, "new", f.addHost().readFile("link"))
 }

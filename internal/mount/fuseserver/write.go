@@ -8,7 +8,6 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/client/handle"
 	"duplexfs.dev/duplexfs/internal/client/session"
-	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -52,8 +51,6 @@ func (s *server) writeBytes(input *fuse.WriteIn, opened *description, writer ses
 	switch {
 	case appends:
 		err = s.appendBytes(opened, writer, data, session.AppendOptions{IsPartial: isPartial, HasKnownLength: isKnown})
-	case s.mayRepeatOffset(input, opened):
-		err = errRepeatedOffset
 	case isAppendAtOldSize(input, opened, writer):
 		err = s.writeAtEnd(input, opened, writer, data)
 	default:
@@ -71,17 +68,6 @@ func (s *server) writeBytes(input *fuse.WriteIn, opened *description, writer ses
 		return opened.file.SyncWrite(writer)
 	}
 	return nil
-}
-
-var errRepeatedOffset = status.Errorf(status.InvalidArgument,
-	"this kernel repeats the offsets of asynchronous writes after F_SETFL has added O_DIRECT: pass that flag to open")
-
-// mayRepeatOffset reports whether input can be an io_uring write whose position the kernel does not advance, because
-// its descriptor has got O_DIRECT after the open.
-func (s *server) mayRepeatOffset(input *fuse.WriteIn, opened *description) bool {
-	position := s.device.GetRingPosition()
-	return opened.isDirect && position.MayRepeat(input.Flags) && !position.MayRepeat(opened.flags) &&
-		getThread(&input.InHeader).GetWriteLength() == 0
 }
 
 // isAppend reports whether input is an O_APPEND write. The kernel also passes that flag for a call with RWF_NOAPPEND.
