@@ -2,6 +2,8 @@ package bucket
 
 import (
 	"context"
+	"strconv"
+	"syscall"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -39,4 +41,9 @@ func (c *Client) RemoveDirectoryRecord(ctx context.Context, prefix string) error
 		return nil
 	}
 	return err
+}
+
+func isDirectoryRecord(record *Object) bool {
+	mode, _ := strconv.ParseUint(record.Metadata.User[permissionsName], 8, 32) // A malformed mode has no type.
+	return mode&syscall.S_IFMT == syscall.S_IFDIR
 }

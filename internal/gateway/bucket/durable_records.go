@@ -5,9 +5,11 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
 )
 
-// durablePrefixes have the records that no gateway deletes, and that a successor of the cluster needs.
+// durablePrefixes have the records that a successor of the cluster needs. Gateways delete only directory records.
 var durablePrefixes = []string{permissionRecordPrefix, ReservedPrefix + "revoked/", ReservedPrefix + "removed/"}
 
 // UndoRecordDelete removes the delete markers above a durable record, if event reports one. It fails only if a retry
@@ -18,15 +20,23 @@ func (c *Client) UndoRecordDelete(ctx context.Context, event *Event) error {
 		return nil
 	}
 	var markers []Version
+	var record model.VersionID
 	hasRecord := false
 	err := c.ScanHistory(ctx, event.Key, func(version *Version) bool {
 		if hasRecord = !version.IsDeleteMarker; !hasRecord {
 			markers = append(markers, *version)
 		}
+		record = version.Version
 		return !hasRecord
 	})
 	if err == nil && (!hasRecord || len(markers) == 0) {
 		return nil
+	}
+	if err == nil && isBelow(permissionRecordPrefix) {
+		var deleted *Object
+		if deleted, err = c.headOrList(ctx, event.Key, record); err == nil && isDirectoryRecord(deleted) {
+			return nil
+		}
 	}
 	for index := 0; err == nil && index < len(markers); index++ {
 		err = c.RemoveReservedVersion(ctx, event.Key, markers[index].Version)

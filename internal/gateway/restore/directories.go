@@ -69,6 +69,9 @@ func runByDepth(ctx context.Context, prefixes iter.Seq[string], run func(context
 // undeleteAncestor restores the marker of a directory above the requested key, if it is deleted.
 func (r *restorer) undeleteAncestor(ctx context.Context, prefix string, descendant *bucket.Version) error {
 	marker, err := r.findVersionAt(ctx, prefix, r.request.Time)
+	if err == nil && marker == nil { // A directory keeps its permissions after the delete of its marker.
+		marker, err = r.findDeletedMarker(ctx, prefix, r.request.Time)
+	}
 	if err == nil && marker == nil { // The marker can be newer than descendant.
 		var history []bucket.Version
 		if history, err = r.listVersionsSince(ctx, descendant); len(history) > 1 {

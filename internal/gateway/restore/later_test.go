@@ -33,11 +33,11 @@ func putOverUnexportedPermissions(t *testing.T, hasOlderVersion bool) (f *admint
 }
 
 func deletePermissionRecords(f *admintest.Fixture) {
-	page, err := f.Bucket.List(f.T.Context(), bucket.ListRequest{Prefix: bucket.ReservedPrefix + "permissions/"})
+	request := bucket.VersionsRequest{Prefix: bucket.ReservedPrefix + "permissions/"}
+	page, err := f.Bucket.ListVersions(f.T.Context(), request)
 	require.NoError(f.T, err)
-	for _, record := range page.Versions {
-		_, err = f.Bucket.Delete(f.T.Context(), record.Key, bucket.Condition{Unconditional: true})
-		require.NoError(f.T, err)
+	for _, record := range page.Versions { // The gateways would remove a delete marker.
+		require.NoError(f.T, f.Bucket.RemoveReservedVersion(f.T.Context(), record.Key, record.Version))
 	}
 }
 

@@ -97,3 +97,18 @@ func TestRestoreKeepsADirectoryPrivateWhoseMarkerAClientHadDeleted(t *testing.T)
 	f.RequireCommand("restore", "inbox", "--at", moment)
 	f.RequirePermissions(map[string]string{"inbox": "0 700"})
 }
+
+func TestRestoreOfATimeWithinARecursiveDeleteKeepsTheDirectoryPrivate(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+	f.RunScript(0, "mkdir -m 700 claim; echo secret >claim/doc; chown -R 1001 claim")
+	f.MarkTime()
+	_, err := f.Bucket.Delete(t.Context(), "claim/", bucket.Condition{Unconditional: true})
+	require.NoError(t, err)
+	f.MarkTime()
+	moment := f.MarkTime()
+	_, err = f.Bucket.Delete(t.Context(), "claim/doc", bucket.Condition{Unconditional: true})
+	require.NoError(t, err)
+	f.RequireCommand("sync", "/")
+	f.RequireCommand("restore", "claim", "--at", moment)
+	f.RequirePermissions(map[string]string{"claim": "1001 700"})
+}
