@@ -177,3 +177,23 @@ func TestNewOwnerOfATruncatedFileGetsNoVersionOfTheOldContent(t *testing.T) {
 		})
 	}
 }
+
+func TestChownOfAnotherProgramAppliesOnceABareTruncationIsKilled(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(userPrelude + `
+import subprocess, sys
+write_file(local + "doc", b"secret")
+os.chmod(local + "doc", 0o600)
+program = "import os, sys; os.open(sys.argv[1], os.O_WRONLY | os.O_TRUNC); print(flush=True); sys.stdin.read()"
+writer = subprocess.Popen([sys.executable, "-c", program, local + "doc"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+writer.stdout.readline()
+os.chown(local + "doc", 1001, 1001)
+writer.kill()
+writer.wait()`)
+	f.WaitUntil(func() error { // The mount withdraws the truncation after the writer's exit.
+		_, err := f.TryTool("sync", f.Directory)
+		return err
+	})
+	require.Equal(t, "1001", f.HeadObject("doc").Metadata["file-owner"])
+}

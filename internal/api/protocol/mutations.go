@@ -134,7 +134,8 @@ type SaveRequest struct {
 	// and Size become a retained copy of File.Location, with the attributes of BaseSnapshot. Retained is 0.
 	OnlyRetains bool
 	// OverwriteID, if not 0, is the ID of an UnsavedOverwrite of this host, and OwnsOverwrite says that the save has its
-	// changes. Otherwise the save stands for it only if it keeps none of the overwritten bytes.
+	// changes. Otherwise the save stands for it only if it keeps none of the overwritten bytes. With Withdraw, both
+	// say that no save will have them.
 	OverwriteID   uint64
 	OwnsOverwrite bool
 	// PreviousAttributes, if set, limits Mask to the attributes that File still has. See CreatorPriority.

@@ -117,6 +117,15 @@ func (h *Handle) GetOverwriteID() uint64 {
 	return h.deferred.overwriteID
 }
 
+// GetAbandonedOverwriteID returns the ID of an overwrite of h for which permissions can wait, and that no save will
+// end, or 0. isClosed means that h gets no further save.
+func (h *Handle) GetAbandonedOverwriteID(isClosed bool) uint64 {
+	if isClosed || !h.IsOverwriting() || h.isUnfinished && !h.HasWrites() || h.failure != nil {
+		return h.deferred.overwriteID
+	}
+	return 0
+}
+
 // RecordOverwriteID makes the next save of h end the wait of the permissions for the result of DescribeOverwrite.
 func (h *Handle) RecordOverwriteID(id uint64) { h.deferred.overwriteID = id }
 

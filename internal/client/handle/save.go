@@ -57,7 +57,9 @@ func (h *Handle) BeginStage() bool {
 func (h *Handle) DropOvertakenTruncation() bool {
 	isDropped := h.state == Dirty && h.isOvertaken
 	if isDropped {
+		overwriteID := h.deferred.overwriteID
 		h.replaceDraft(newDraft(h.base), false)
+		h.RecordOverwriteID(overwriteID) // for GetAbandonedOverwriteID
 	}
 	return isDropped
 }

@@ -303,7 +303,7 @@ func (h *openHandle) saveLastChanges(ctx context.Context) error {
 	}
 	discardErr := h.discardDraft(ctx, h.HasWrites() && !h.isLocal())
 	if discardErr == nil && err != nil && (h.HasWrites() || h.hasLostChanges()) { // Abandon would publish the resize.
-		discardErr = h.withdrawResize(ctx)
+		discardErr = cmp.Or(h.withdrawResize(ctx), h.withdrawOverwrite(ctx, true))
 	}
 	if discardErr != nil || err == nil || errors.Is(err, handle.ErrEditLost) {
 		return cmp.Or(discardErr, err)

@@ -135,6 +135,9 @@ func (s *Session) addLostClaim(lost lostClaim) {
 }
 
 func (s *Session) indexLostClaim(lost lostClaim) {
+	if s.lostClaimsByHandle == nil {
+		s.lostClaimsByHandle = map[*openHandle][]lostClaim{}
+	}
 	s.lostClaimsByHandle[lost.file.handle] = append(s.lostClaimsByHandle[lost.file.handle], lost)
 }
 
@@ -152,6 +155,9 @@ func (h *openHandle) endLostClaims(isEnded func(*lostClaim) bool) {
 		delete(s.lostClaimsByHandle, h)
 	} else {
 		s.lostClaimsByHandle[h] = remaining
+	}
+	if len(s.lostClaimsByHandle) == 0 {
+		s.lostClaimsByHandle = nil
 	}
 }
 

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/handle"
+	"duplexfs.dev/duplexfs/internal/client/remote"
 )
 
 // A handle that fails loses its unsaved changes, whose calls have already succeeded. Each call that would have saved
@@ -77,7 +79,7 @@ func (s *Session) takeUnreportedLoss(id model.InodeID) error {
 func (h *openHandle) recordFailure() {
 	s := h.session
 	h.saving.failureSequence = s.nextSequence()
-	if !h.saving.hasProvisional || h.lease.GetActive().IsFenced() {
+	if !h.saving.hasProvisional && h.GetAbandonedOverwriteID(true) == 0 || h.lease.GetActive().IsFenced() {
 		return
 	}
 	s.startJob([]jobKey{makeSaveKey(h.inode)}, func(ctx context.Context) error {
@@ -87,8 +89,23 @@ func (h *openHandle) recordFailure() {
 		}
 		defer h.turn.release()
 		h.dropPendingSave()
-		return h.withdrawResize(ctx)
+		return cmp.Or(h.withdrawResize(ctx), h.withdrawOverwrite(ctx, true))
 	}, nil)
+}
+
+// withdrawOverwrite ends the wait of permissions for the result of handle.Handle.GetAbandonedOverwriteID.
+func (h *openHandle) withdrawOverwrite(ctx context.Context, isClosed bool) error {
+	id := h.GetAbandonedOverwriteID(isClosed)
+	if id == 0 || !h.session.hasShownPendingPermissions() {
+		return nil
+	}
+	// Base is 0, so the request withdraws no resize.
+	request := &protocol.SaveRequest{File: h.inode.Ref, Withdraw: true, OverwriteID: id, OwnsOverwrite: true}
+	err := remote.IgnoreGone(h.session.sendControl(ctx, h.lease.GetActive(), request))
+	if err == nil {
+		h.RecordOverwriteID(0)
+	}
+	return err
 }
 
 // withdrawResize keeps the end of the lease from publishing the resize that h has staged, if there is one.

@@ -236,6 +236,9 @@ func (h *openHandle) saveInTurn(ctx context.Context, options *saveOptions) error
 	if h.IsUnfinished() && !h.HasWrites() { // A save of written bytes withdraws the resize too.
 		err = h.withdrawResize(ctx)
 	}
+	if err == nil {
+		err = h.withdrawOverwrite(ctx, false)
+	}
 	err = cmp.Or(err, h.Failure())
 	if err == nil {
 		err = h.submitDraft(ctx, options)

@@ -98,7 +98,8 @@ type Session struct {
 	unreportedLosses map[model.InodeID]error
 	// exclusiveCreators holds the handles whose file was created with O_EXCL, and loses its name with the lease.
 	exclusiveCreators set[*openHandle]
-	// lostClaimsByHandle has no empty list. lostClaims has those of a release without it, until Restore.
+	// lostClaimsByHandle has no empty list. lostClaims has those of a release without it, until Restore. It is nil if
+	// it is empty, because that release refuses a takeover with any other value.
 	lostClaimsByHandle map[*openHandle][]lostClaim
 	lostClaims         []lostClaim
 	jobs               map[jobKey][]*job
@@ -142,7 +143,7 @@ func NewSession(router *membership.Router, mux *rpc.Mux, config Config, frontEnd
 		closing: map[*openHandle]uint64{}, jobs: map[jobKey][]*job{}, lockWaits: map[*lockCall]lockWait{},
 		buffers:          buffers{uploads: map[*handle.Segment]chan struct{}{}},
 		unreportedLosses: map[model.InodeID]error{},
-		lockedRewrites:   map[*openHandle]rewriteStart{}, lostClaimsByHandle: map[*openHandle][]lostClaim{},
+		lockedRewrites:   map[*openHandle]rewriteStart{},
 	}
 	s.remote = remote.NewClient(router, mux, config.Config, observer{s})
 	return s

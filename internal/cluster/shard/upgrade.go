@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/version"
 )
@@ -119,4 +120,11 @@ func (o *Overview) checkEqualVersions() (newest int, _ error) {
 		}
 	}
 	return newest, nil
+}
+
+// HasHostBefore reports whether a host is connected whose build knows only cluster versions below clusterVersion.
+func (n *Node) HasHostBefore(clusterVersion int) bool {
+	return slices.ContainsFunc(n.server.ListHosts(), func(host rpc.Peer) bool {
+		return host.ClusterVersion < clusterVersion
+	})
 }

@@ -55,3 +55,12 @@ func TestSyncSaysThatAPathIsAbsent(t *testing.T) {
 		require.Contains(t, f.RequireCommand("sync", path), "exists on neither side")
 	}
 }
+
+func TestSyncNamesAChownThatWaitsForAnOverwrite(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+	f.RunScript(0, "echo saved >ledger")
+	finishWriter := f.StartWaitingChown("ledger", 2003)
+	f.RequireCommandError(`"ledger"`, "sync", "/")
+	require.NoError(t, finishWriter())
+	f.RequireCommand("sync", "/")
+}

@@ -31,7 +31,7 @@ func (s *Server) copyOriginalPermissions(ctx context.Context, id model.RequestID
 		}
 		stats[index] = reply.Snapshot.Stat
 	}
-	permissions := stats[1].Attributes.GetPermissions()
+	permissions := stats[1].GetShownAttributes().GetPermissions()
 	permissions.Mode = model.ClearPrivileges(permissions.Mode) // Any writer of the file can have made the copy.
 	if permissions == stats[0].Attributes.GetPermissions() {
 		return nil

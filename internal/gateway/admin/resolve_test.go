@@ -63,3 +63,11 @@ func TestResolutionKeepsThePresentPermissionsOfTheDocument(t *testing.T) {
 	f.RequireCommand("conflicts", "resolve", conflict.Path, "--keep", "copy")
 	f.RequirePermissions(map[string]string{"doc": "2003 600"})
 }
+
+func TestResolutionKeepsAChownThatWaitsForAnOverwrite(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+	conflict := f.CreateConflict("doc")
+	f.StartWaitingChown("doc", 2003)
+	f.RequireCommand("conflicts", "resolve", conflict.Path, "--keep", "copy")
+	f.RequirePermissions(map[string]string{"doc": "2003 600"})
+}

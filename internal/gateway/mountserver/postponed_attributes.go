@@ -8,6 +8,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 // orderAfterUnsavedChanges orders request after the changes that the creator of a never-saved file may postpone, and
@@ -32,6 +33,10 @@ func (c *call) orderAfterUnsavedChanges(ctx context.Context, request *protocol.S
 	}
 	if request.Overwrite == nil {
 		request.Overwrite, err = c.findForeignOverwrite(ctx, request, stat)
+	}
+	// A mount of version 4 ignores Stat.PendingPermissions, so it would go on admitting the former owner and group.
+	if request.Overwrite != nil && request.Overwrite.IsForeign && version.GetActive() >= 5 && c.Node.HasHostBefore(5) {
+		request.Overwrite = nil
 	}
 	return err
 }

@@ -16,8 +16,8 @@ import (
 const (
 	permissionCheckDelay = 100 * time.Millisecond
 	permissionRetryDelay = 5 * time.Second
-	// markerRestoreDelay lets a recursive delete, which starts with the marker, remove its directory.
-	markerRestoreDelay = 20 * time.Second
+	// markerRestoreDelay is how long the first key of a directory must stay before its deleted marker is written again.
+	markerRestoreDelay = 10 * time.Second
 	// firstFullCheckDelay keeps frequent elections from preventing the check of all entries.
 	firstFullCheckDelay = 10 * time.Minute
 	// maxChangedDirectoryCount bounds changedDirectories. The next check of all entries covers the excess.
@@ -76,16 +76,20 @@ func (s *Service) checkChangedDirectories(ctx context.Context) {
 
 // restoreDeletedMarkers writes the marker of each directory again that a new cluster would otherwise expose.
 func (s *Service) restoreDeletedMarkers(ctx context.Context) {
+	var previousKeys map[model.InodeID]string
 	for s.unmarkedDirectories.pending.wait(ctx) == nil {
-		ids := s.unmarkedDirectories.takeDirectories()
+		ids, firstKeys := s.unmarkedDirectories.takeDirectories(), map[model.InodeID]string{}
 		if clock.Sleep(ctx, markerRestoreDelay) != nil {
 			return
 		}
 		for id := range ids {
-			if s.engine.ProtectDirectory(ctx, id) != nil {
+			firstKey, err := s.engine.ProtectDirectory(ctx, id, previousKeys[id])
+			if err != nil || firstKey != "" {
+				firstKeys[id] = firstKey
 				s.unmarkedDirectories.addDirectory(id)
 			}
 		}
+		previousKeys = firstKeys
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/admintest"
@@ -42,4 +43,17 @@ func TestRecoveryKeepsDraftsAsNewConflictCopies(t *testing.T) {
 		require.WithinRange(t, admintest.GetReport[admin.ConflictDetails](f, "conflicts", "show", key).Time,
 			recoveryStart, time.Now(), key)
 	}
+}
+
+func TestRecoveryAppliesAChownThatWaitsForAnOverwrite(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, threeGateways)
+	f.RunScript(0, "echo saved >ledger")
+	f.StartWaitingChown("ledger", 2003)
+	loseMajority(f)
+	f.Hosts[0].Kill()
+	runRecovery(f, "--lost", "2,3")
+	object, err := f.Bucket.Head(t.Context(), "ledger", "")
+	require.NoError(t, err)
+	_, attributes := object.GetAttributes(model.Attributes{})
+	require.EqualValues(t, 2003, attributes.UID)
 }

@@ -177,14 +177,20 @@ func (d *decoder) decodeStruct(target reflect.Value) {
 	}
 }
 
-// readKey returns nil for a retired field, and for one that a later build has added to a tuple.
+// readKey returns nil for a retired field, and for one that a later build has added to a tuple or as optional.
 func (d *decoder) readKey(declaration *layout) *field {
 	key := readValue(d, msgp.ReadIntBytes)
 	index := ^key
+	isOptional := index >= optionalKeyBase
+	if isOptional {
+		key = index - optionalKeyBase
+	}
 	if key >= 0 {
 		var isKnown bool
 		index, isKnown = declaration.indexByName[d.names[key]]
-		if !isKnown {
+		if !isKnown && isOptional {
+			return nil
+		} else if !isKnown {
 			panic(fmt.Sprintf("this build has no field %s.%s", declaration.name, d.names[key]))
 		}
 	}
@@ -196,7 +202,7 @@ func (d *decoder) readKey(declaration *layout) *field {
 
 func (d *decoder) decodeField(parent reflect.Value, decoded *field) {
 	switch {
-	case decoded != nil && decoded.rule == ruleKeep:
+	case decoded != nil && decoded.isCopied():
 		d.decodeValue(decoded.locate(parent))
 	case decoded != nil && decoded.rule == ruleDescriptor:
 		descriptor := readValue(d, msgp.ReadIntBytes)

@@ -22,6 +22,10 @@ var ErrBusy = errors.New("work is in progress")
 // map16Prefix starts a MessagePack map whose length is the next two bytes.
 const map16Prefix = 0xde
 
+// optionalKeyBase exceeds the length of any struct. The key of an optional field is the complement of it plus the
+// name's index, which a build without that rule takes for a later field of a tuple, and skips.
+const optionalKeyBase = 1 << 12
+
 type objectKey struct {
 	address     unsafe.Pointer
 	pointerType reflect.Type
@@ -168,7 +172,7 @@ func (e *encoder) appendFields(value reflect.Value, declaration *layout) {
 		next := &declaration.fields[index]
 		switch {
 		case next.rule == ruleDrop, next.rule == ruleLock, next.rule != ruleDescriptor && next.isZero(value):
-		case next.rule == ruleKeep:
+		case next.isCopied():
 			e.appendKey(declaration, index)
 			e.appendValue(next.locate(value))
 			count++
@@ -205,6 +209,9 @@ func (e *encoder) appendKey(declaration *layout, index int) {
 	if !isKnown {
 		nameIndex = len(e.names)
 		e.indexByName[name], e.names = nameIndex, append(e.names, name)
+	}
+	if declaration.fields[index].rule == ruleOptional {
+		nameIndex = ^(optionalKeyBase + nameIndex)
 	}
 	e.data = msgp.AppendInt(e.data, nameIndex)
 }

@@ -121,3 +121,17 @@ func TestOtherBuildReadsFieldsByName(t *testing.T) {
 	require.Error(t,
 		copyGraph(t, from, newSchema("objectgraph.changed keep count"), &older{count: 1}, &changed{count: ""}))
 }
+
+func TestOptionalFieldIsCopiedOrIgnored(t *testing.T) {
+	type older struct{ count int }
+	type newer struct {
+		added *string
+		count int
+	}
+	schema := newSchema("objectgraph.newer keep count\nobjectgraph.newer optional added")
+	source, copied, rolledBack := newer{new("value"), 1}, newer{}, older{}
+	require.NoError(t, copyGraph(t, schema, schema, &source, &copied))
+	require.Equal(t, source, copied)
+	require.NoError(t, copyGraph(t, schema, newSchema("objectgraph.older keep count"), &source, &rolledBack))
+	require.Equal(t, older{1}, rolledBack)
+}

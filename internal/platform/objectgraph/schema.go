@@ -26,6 +26,8 @@ type rule string
 const (
 	// ruleKeep copies the field.
 	ruleKeep rule = "keep"
+	// ruleOptional is ruleKeep for a field that a build without it ignores.
+	ruleOptional rule = "optional"
 	// ruleDescriptor copies the file descriptor that an int field names, unless it is negative.
 	ruleDescriptor rule = "descriptor"
 	// ruleDrop leaves the field as the receiver has it.
@@ -48,7 +50,8 @@ var (
 // Schema is safe for concurrent use.
 type Schema struct {
 	// Declarations has lines of the form "PACKAGE.TYPE RULE FIELD...", and comments that start with #. The rules are
-	// keep, descriptor, drop, idle and retired. Each field of a reachable struct needs one, except for a sync.Mutex.
+	// keep, optional, descriptor, drop, idle and retired. Each field of a reachable struct needs one, except for a
+	// sync.Mutex.
 	Declarations string
 	// TuplePackages lists the import paths whose structs need no declaration, because they only gain fields at
 	// their end. All those fields are kept, and identified by their index.
@@ -75,6 +78,8 @@ type field struct {
 	// rule is "" if the declaration is missing.
 	rule rule
 }
+
+func (f *field) isCopied() bool { return f.rule == ruleKeep || f.rule == ruleOptional }
 
 // locate returns the field of the addressable struct parent as a value that can be read and set.
 func (f *field) locate(parent reflect.Value) reflect.Value {
@@ -195,7 +200,7 @@ func (c *checker) checkStruct(t reflect.Type) {
 		name := declaration.name + "." + next.Name
 		c.isUsed[name] = true
 		switch next.rule {
-		case ruleKeep:
+		case ruleKeep, ruleOptional:
 			c.checkType(next.Type, name)
 		case ruleDescriptor, ruleDrop, ruleIdle, ruleLock:
 		default:

@@ -77,8 +77,24 @@ func (f *Fixture) RunScript(host int, script string, arguments ...string) string
 // HoldLock returns once a process holds an exclusive lock on path. That process runs finalScript,
 // with the file as descriptor 3, when finish is called.
 func (f *Fixture) HoldLock(host int, path, finalScript string) (finish func() error) {
+	return f.holdDescriptor(host, path, "flock 3", finalScript)
+}
+
+// StartWaitingChown makes the file at path private, and gives it to uid while another process has an unsaved edit of it.
+func (f *Fixture) StartWaitingChown(path string, uid int) (finishWriter func() error) {
+	f.RunScript(0, `chmod 600 "$1"`, path)
+	f.RequireCommand("sync", path)
+	// The shell would save its write with the close of a duplicate, so it becomes another program.
+	finishWriter = f.holdDescriptor(0, path, `exec perl -e 'open my $file, "+<&=3"; syswrite $file, "E"; $| = 1;
+		print "\n"; <STDIN>'`, "true")
+	f.RunScript(0, `chown "$2" "$1"`, path, fmt.Sprint(uid))
+	return finishWriter
+}
+
+// holdDescriptor opens path as descriptor 3, runs firstScript, and leaves finalScript to finish.
+func (f *Fixture) holdDescriptor(host int, path, firstScript, finalScript string) (finish func() error) {
 	command := exec.Command("bash",
-		f.MakeScriptArguments(host, `exec 3<>"$1"; flock 3; echo; read -r || true; `+finalScript, path)...)
+		f.MakeScriptArguments(host, `exec 3<>"$1"; `+firstScript+`; echo; read -r || true; `+finalScript, path)...)
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	require.NoError(f.T, errors.Join(inputErr, outputErr, command.Start()))

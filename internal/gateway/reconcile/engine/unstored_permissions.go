@@ -88,21 +88,34 @@ func (c *PermissionCheck) CheckPath(ctx context.Context, id model.InodeID) (Defa
 }
 
 // ProtectDirectory schedules a marker for directory id if it has none, and would inherit permissions that expose it.
-func (e *Engine) ProtectDirectory(ctx context.Context, id model.InodeID) error {
+// A recursive delete removes the keys in their order, and nothing would remove the marker after the last one. So it
+// acts only if the first key of the prefix is still previousKey. Otherwise it returns the one for a later call, if any.
+func (e *Engine) ProtectDirectory(ctx context.Context, id model.InodeID, previousKey string) (string, error) {
 	directory, err := e.GetCurrentDirectory(ctx, id)
 	if err != nil {
-		return IgnoreStale(err)
+		return "", IgnoreStale(err)
 	}
 	defaults, _, err := e.findDefaults(ctx, getParentPrefix(directory.Prefix), e.LookupName)
 	if err != nil {
-		return err
+		return "", err
 	}
 	entry, err := e.GetSummary(ctx, directory.Location)
 	if entry == nil || entry.Stat.Inode != id || entry.NeedsMetadata ||
 		!entry.Stat.Attributes.IsExposedBy(defaults.Directory) {
-		return IgnoreStale(err)
+		return "", IgnoreStale(err)
 	}
-	return IgnoreStale((&PermissionCheck{Engine: e}).scheduleMarker(ctx, entry))
+	page, err := e.Store.List(ctx, bucket.ListRequest{Prefix: directory.Prefix, Limit: 1})
+	if err != nil {
+		return "", err
+	}
+	firstKey := directory.Prefix
+	if len(page.Versions) > 0 {
+		firstKey = page.Versions[0].Key
+	}
+	if firstKey != previousKey {
+		return firstKey, nil
+	}
+	return "", IgnoreStale((&PermissionCheck{Engine: e}).scheduleMarker(ctx, entry))
 }
 
 func (c *PermissionCheck) checkDirectory(

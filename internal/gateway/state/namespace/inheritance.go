@@ -30,6 +30,9 @@ func makeFormerFileKey(generation uint64, location model.Location) []byte {
 func recordFormerFile(txn *statemachine.Txn, entry *Entry) {
 	if origins := entry.Sync.listOrigins(); len(origins) > 0 && entry.Stat.Kind == model.KindFile {
 		attributes := entry.GetKeyAttributes(txn.ClusterVersion)
+		if pending := entry.Stat.PendingPermissions; pending != nil { // The next file lacks the overwritten bytes.
+			protocol.SetPermissions.Copy(&attributes, pending)
+		}
 		former := &FormerFile{Object: origins[0], Attributes: attributes, Fallbacks: origins[1:]}
 		kv.SetRecord(txn, makeFormerFileKey(GetGeneration(txn), entry.location), former)
 	}

@@ -12,8 +12,8 @@ import (
 // has the old bytes, so the shard keeps both sets of permissions, and an access needs both. The wait ends in two ways:
 //
 //   - Any revision replaces the old bytes. The change applies, except where an object write states its own.
-//   - The overwrite is abandoned: it becomes a conflict copy, or its lease ends. The changes of other programs apply.
-//     Those of the writer follow its content to the copy, and only restrict the file.
+//   - The overwrite is abandoned: it becomes a conflict copy, its host withdraws it, or its lease ends. The changes of
+//     other programs apply. Those of the writer follow its content to the copy, and only restrict the file.
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple PendingPermissions
@@ -30,6 +30,8 @@ type PendingPermissions struct {
 	// IsActive is false once the overwrite is abandoned, and before cluster version 5. No host then sees the change, and
 	// only a save of the writer's host applies it.
 	IsActive bool
+	// ForeignTime is when ForeignMask last ceased to be 0, in Unix nanoseconds.
+	ForeignTime int64
 }
 
 // PermissionsWithheld is the event emitted when a file does not get the Requested permissions of an abandoned
@@ -41,6 +43,11 @@ type PermissionsWithheld struct {
 
 func (e *Entry) hasActivePermissions() bool {
 	return e.PendingPermissions != nil && e.PendingPermissions.IsActive
+}
+
+// hasForeignPermissions reports whether a change waits that outlasts the writer, and that no export can state yet.
+func (e *Entry) hasForeignPermissions() bool {
+	return e.Stat.PendingPermissions != nil && e.PendingPermissions.ForeignMask != 0
 }
 
 // showPendingPermissions derives Stat.PendingPermissions before e is stored.
@@ -70,6 +77,11 @@ func (e *Entry) hasReplacedBytesOf(overwrite *protocol.UnsavedOverwrite) bool {
 	return e.Stat.RewriteRevision > overwrite.Base || overwrite.IsForeign && e.Stat.AppendBase > overwrite.Base
 }
 
+// hasEnded reports whether p, which may be nil, says that overwrite was abandoned after its host had described it.
+func (p *PendingPermissions) hasEnded(overwrite *protocol.UnsavedOverwrite) bool {
+	return p != nil && !p.IsActive && p.Overwrite.ID == overwrite.ID && p.Epoch == overwrite.Epoch
+}
+
 // updatePendingPermissions precedes the application of request to e, and removes from request what must wait. The
 // caller stores e.
 func (e *Entry) updatePendingPermissions(txn *statemachine.Txn, request *protocol.SetAttributesRequest) {
@@ -78,7 +90,7 @@ func (e *Entry) updatePendingPermissions(txn *statemachine.Txn, request *protoco
 		mask &^= protocol.SetMode
 	}
 	overwrite, pending := request.Overwrite, e.PendingPermissions
-	if overwrite != nil && txn.ClusterVersion >= 5 && e.hasReplacedBytesOf(overwrite) {
+	if overwrite != nil && txn.ClusterVersion >= 5 && (e.hasReplacedBytesOf(overwrite) || pending.hasEnded(overwrite)) {
 		overwrite = nil
 	}
 	if overwrite != nil && (pending == nil || pending.Overwrite.ID != overwrite.ID && !pending.IsActive) {
@@ -90,6 +102,9 @@ func (e *Entry) updatePendingPermissions(txn *statemachine.Txn, request *protoco
 	e.PendingPermissions = pending
 	if request.ClearsPrivileges || mask&(protocol.SetUID|protocol.SetGID) != 0 {
 		pending.Attributes.Mode = model.ClearPrivileges(pending.Attributes.Mode)
+	}
+	if pending.ForeignMask == 0 && overwrite != nil && overwrite.IsForeign && txn.ClusterVersion >= 5 {
+		pending.ForeignTime = txn.Time
 	}
 	pending.ForeignMask &^= mask
 	if overwrite == nil {
@@ -203,6 +218,24 @@ func (e *Entry) storePermissions(
 	CommitChange(txn, directory, e, writer)
 }
 
+// withdrawOverwrite abandons the overwrite that command names, if any. entry may be nil. If no change waits yet, one
+// can be on its way, so entry keeps the ID for hasEnded.
+func withdrawOverwrite(txn *statemachine.Txn, entry *Entry, command *SaveCommand) {
+	request := &command.Request
+	switch {
+	case entry == nil || !request.OwnsOverwrite || txn.ClusterVersion < 5:
+	case entry.hasActivePermissions():
+		if entry.PendingPermissions.isSavedBy(txn, request) {
+			entry.abandonPendingPermissions(txn, command.Origin.Host)
+		}
+	case entry.PendingPermissions == nil || entry.PendingPermissions.Mask == 0:
+		entry.PendingPermissions = &PendingPermissions{
+			Overwrite: protocol.UnsavedOverwrite{ID: request.OverwriteID}, Epoch: request.ID.Epoch,
+		}
+		putInode(txn, entry)
+	}
+}
+
 // abandonRetiredOverwrite abandons the overwrite of the entry at location if its lease has been retired.
 func abandonRetiredOverwrite(txn *statemachine.Txn, location model.Location) {
 	entry := LoadEntry(txn, location)
@@ -210,6 +243,6 @@ func abandonRetiredOverwrite(txn *statemachine.Txn, location model.Location) {
 		return
 	}
 	if epoch := entry.PendingPermissions.Epoch; GetLease(txn, epoch) == nil && wasRegistered(txn, epoch) {
-		entry.abandonPendingPermissions(txn, cmp.Or(findLease(txn, epoch), &LeaseRecord{}).Host)
+		entry.abandonPendingPermissions(txn, findLeaseHost(txn, epoch))
 	}
 }

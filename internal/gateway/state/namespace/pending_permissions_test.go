@@ -57,6 +57,29 @@ func TestAbandonedOverwriteAppliesForeignChangesAndOnlyRestrictionsOfItsWriter(t
 	}
 }
 
+func TestWithdrawnOverwriteKeepsNoChangeWaiting(t *testing.T) {
+	for _, isChangeLate := range []bool{false, true} {
+		s := newSimulation(t)
+		writer, changer, location := s.addHost("writer"), s.addHost("changer"), locate(root, "doc")
+		file := writer.createFileWithPermissions(location, model.Attributes{Mode: 0o600, UID: 1})
+		requested := model.Attributes{Mode: 0o600, UID: 2}
+		withdrawOverwrite := func() {
+			writer.saveFile(protocol.SaveRequest{
+				ID: writer.newID(), File: getRef(file), Withdraw: true, OverwriteID: overwriteID, OwnsOverwrite: true,
+			})
+		}
+		if isChangeLate {
+			withdrawOverwrite()
+		}
+		changer.setPermissions(file, requested,
+			&protocol.UnsavedOverwrite{ID: overwriteID, Base: 1, Epoch: writer.epoch, IsForeign: true})
+		if !isChangeLate {
+			withdrawOverwrite()
+		}
+		changer.requirePermissions(location, requested)
+	}
+}
+
 func TestSaveOfAnNFSHostAppliesWaitingPermissionsWithoutTheOverwriteID(t *testing.T) {
 	s := newSimulation(t)
 	lease := mustCall(s, namespace.AcquireLease.Operation, 1,

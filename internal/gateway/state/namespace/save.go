@@ -52,6 +52,7 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	}
 	if request.Withdraw {
 		withdrawProvisional(txn, file.entry, request)
+		withdrawOverwrite(txn, file.entry, command)
 		return newResult(protocol.OutcomeUnlinked, nil), nil
 	}
 	if file.entry == nil && !request.Abandon {

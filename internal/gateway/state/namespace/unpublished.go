@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -19,7 +20,8 @@ const (
 	unpublishedBatchLength = 64
 )
 
-// DraftSummary describes a draft that has bytes.
+// DraftSummary describes a draft that has bytes, or an overwrite for which another program's change of permissions
+// waits.
 type DraftSummary struct {
 	Epoch   model.LeaseEpoch
 	DraftID uint64
@@ -48,7 +50,8 @@ type UnpublishedBatch struct {
 var (
 	// ListDrafts runs ReadDraftPage.
 	ListDrafts = statemachine.NewQuery[DraftPage, DraftPage](1760, "namespace.list_drafts")
-	// KeepUnpublished makes conflict copies of a batch of drafts. On a suspended shard it also publishes bare creates.
+	// KeepUnpublished makes conflict copies of a batch of drafts, and abandons the overwrites for which permissions wait.
+	// On a suspended shard it also publishes bare creates.
 	KeepUnpublished = statemachine.NewCommand[UnpublishedBatch, UnpublishedBatch](1761, "namespace.keep_unpublished")
 )
 
@@ -59,14 +62,20 @@ func registerUnpublished(registry *statemachine.Registry) {
 	KeepUnpublished.Handle(registry, keepUnpublished)
 }
 
-// ReadDraftPage returns the drafts that have bytes, from the row start on.
+// ReadDraftPage returns the drafts that have bytes, from the row start on. The first page also has the overwrites.
 func ReadDraftPage(reader kv.Reader, start []byte) *DraftPage {
+	page := &DraftPage{}
 	if len(start) == 0 || start[0] != tableDraft {
 		start = []byte{tableDraft}
+		for _, entry := range listLeaseDependentEntries(reader, (*Entry).hasForeignPermissions) {
+			pending := entry.PendingPermissions
+			page.Drafts = append(page.Drafts, DraftSummary{
+				pending.Epoch, pending.Overwrite.ID, entry.GetRef(), findLeaseHost(reader, pending.Epoch), pending.ForeignTime,
+			})
+		}
 	}
-	page := &DraftPage{}
 	reader.Scan(start, []byte{tableDraft + 1}, func(key, value []byte) bool {
-		if len(page.Drafts) == draftPageLength {
+		if len(page.Drafts) >= draftPageLength {
 			page.Next = slices.Clone(key)
 			return false
 		}
@@ -91,32 +100,45 @@ func keepUnpublished(txn *statemachine.Txn, batch *UnpublishedBatch) (*Unpublish
 	for _, draft := range drafts {
 		endDraft(txn, draft, true)
 	}
-	if len(drafts) > 0 || statemachine.GetSuspension(txn) == nil {
-		return &UnpublishedBatch{HasMore: len(drafts) > 0}, nil
+	if len(drafts) > 0 {
+		return &UnpublishedBatch{HasMore: true}, nil
 	}
+	isSuspended := statemachine.GetSuspension(txn) != nil
 	// A name that was created with O_EXCL is a lock of its host, and so ends with the lease.
 	created := slices.DeleteFunc(listDurableProvisionals(txn), func(entry *Entry) bool {
-		return !entry.Unsaved || entry.Provisional.HasExclusiveName
+		return !isSuspended || !entry.Unsaved || entry.Provisional.HasExclusiveName
 	})
 	for _, entry := range created[:min(len(created), unpublishedBatchLength)] {
-		var host string
-		if lease := findLease(txn, entry.Provisional.Epoch); lease != nil {
-			host = lease.Host
-		}
-		applyProvisional(txn, entry, host)
+		applyProvisional(txn, entry, findLeaseHost(txn, entry.Provisional.Epoch))
 	}
-	return &UnpublishedBatch{HasMore: len(created) > unpublishedBatchLength}, nil
+	overwritten := listLeaseDependentEntries(txn, (*Entry).hasActivePermissions)
+	for _, entry := range overwritten[:min(len(overwritten), unpublishedBatchLength)] {
+		entry.abandonPendingPermissions(txn, findLeaseHost(txn, entry.PendingPermissions.Epoch))
+	}
+	return &UnpublishedBatch{HasMore: max(len(created), len(overwritten)) > unpublishedBatchLength}, nil
 }
 
 // listDurableProvisionals returns the live entries whose create, truncation or extension a close has acknowledged.
 func listDurableProvisionals(reader kv.Reader) (entries []*Entry) {
-	kv.ScanPrefix(reader, []byte{tableProvisionalIndex}, func(key, _ []byte) bool {
-		entries = append(entries, &Entry{location: parseLocationKey(key)})
-		return true
+	return listLeaseDependentEntries(reader, func(entry *Entry) bool {
+		return entry.Provisional != nil && entry.Provisional.Publish
 	})
-	return slices.DeleteFunc(entries, func(entry *Entry) bool {
-		return !entry.Load(reader, entry.location) || entry.State != EntryLive || !entry.Provisional.Publish
-	})
+}
+
+// listLeaseDependentEntries returns the live entries at listLeaseDependentLocations that isSelected accepts.
+func listLeaseDependentEntries(reader kv.Reader, isSelected func(*Entry) bool) (entries []*Entry) {
+	for _, location := range listLeaseDependentLocations(reader) {
+		entry := LoadEntry(reader, location)
+		if entry != nil && entry.State == EntryLive && isSelected(entry) {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// findLeaseHost returns "" if the shard has forgotten epoch.
+func findLeaseHost(reader kv.Reader, epoch model.LeaseEpoch) string {
+	return cmp.Or(findLease(reader, epoch), &LeaseRecord{}).Host
 }
 
 // raiseInodeCounter keeps a shard that is behind from allocating a number that another shard has for another file.
