@@ -34,8 +34,7 @@ for up to a lease if such a host is silent, and for up to 2 s after an election.
 **Limits.** The table of writers is in the leader's memory. A handle that was opened under another leader, or while the
 file was public, enters it with its first progress report, up to 1.5 s after its overwrite. The same holds for a handle
 whose entry 65,536 later ones have displaced. Stores to another host's mapping are unknown until their writeback. A
-foreign widening applies to the old bytes if the writer dies. A handle that fails without a save leaves its change
-waiting until the next rewrite, a repetition of the call, or the end of the lease.
+foreign widening applies to the old bytes if the writer dies.
 
 **Tests:** `pending_permissions_test.go` in `test/permissions` and in `internal/gateway/state/namespace`, and
 `TestChmodOfAnotherUserThanTheWriterReachesTheWinnerOfARace`.
