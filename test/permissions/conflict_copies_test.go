@@ -95,6 +95,7 @@ func TestConflictCopyHasThePermissionsThatAnotherHostHasSet(t *testing.T) {
 		"unchanged":   {"rm doc", nil, "0:3000 660"},
 		"delete":      {"chmod 600 doc", func(f *e2e.Fixture) { f.DeleteObject("doc") }, "0:3000 600"},
 		"PUT":         {"chgrp 2000 doc", func(f *e2e.Fixture) { f.PutObject("doc", "object") }, "0:3000 600"},
+		"chown, PUT":  {"chown 1001 doc", func(f *e2e.Fixture) { f.PutObject("doc", "object") }, "1001:3000 660"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			e2e.SkipUnlessRoot(t)

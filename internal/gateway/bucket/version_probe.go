@@ -39,6 +39,20 @@ func (c *Client) storeVersionProbe(ctx context.Context) error {
 	return nil
 }
 
+// ProbeEarlierRecords stores the probe if the bucket has permission records, which cluster version 4 wrote without one.
+func (c *Client) ProbeEarlierRecords(ctx context.Context) error {
+	hasRecords, err := c.hasPermissionRecords(ctx)
+	if !hasRecords {
+		return err
+	}
+	return c.storeVersionProbe(ctx)
+}
+
+func (c *Client) hasPermissionRecords(ctx context.Context) (bool, error) {
+	page, err := c.List(ctx, ListRequest{Prefix: permissionRecordPrefix, Limit: 1})
+	return err == nil && (len(page.Versions) > 0 || page.IsTruncated), err
+}
+
 // CheckVersionIDs fails with status.InvalidArgument if the bucket has permission records for other version ids.
 func (c *Client) CheckVersionIDs(ctx context.Context) error {
 	probe, err := c.headOrList(ctx, versionProbeKey, "")
@@ -51,8 +65,8 @@ func (c *Client) CheckVersionIDs(ctx context.Context) error {
 	if !status.Is(err, status.NotFound) {
 		return err
 	}
-	records, err := c.List(ctx, ListRequest{Prefix: permissionRecordPrefix, Limit: 1})
-	if err != nil || len(records.Versions) == 0 && !records.IsTruncated {
+	hasRecords, err := c.hasPermissionRecords(ctx)
+	if !hasRecords {
 		return err
 	}
 	return status.Errorf(status.InvalidArgument, "this bucket is a copy with other version ids than its source, so "+

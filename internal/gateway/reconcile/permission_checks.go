@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -101,7 +102,17 @@ func (t *term) checkAllPermissions(ctx context.Context) error {
 	}
 	interval := t.service.config.PermissionCheckInterval
 	for delay := min(interval, firstFullCheckDelay); err == nil && clock.Sleep(ctx, delay) == nil; delay = interval {
-		err = t.service.checkPermissions(ctx, model.RootDirectory, false)
+		err = errors.Join(t.service.checkPermissions(ctx, model.RootDirectory, false),
+			t.service.bucket.ProbeEarlierRecords(ctx))
 	}
 	return err
+}
+
+// probeEarlierRecords follows the finalization. If the term ends first, checkAllPermissions does it later.
+func (t *term) probeEarlierRecords(ctx context.Context) error {
+	err := awaitClusterVersion(ctx, 5)
+	if err != nil {
+		return err
+	}
+	return t.service.bucket.ProbeEarlierRecords(ctx)
 }

@@ -157,6 +157,9 @@ func (s *Service) leadShard(ctx context.Context, leader *shard.Leader) {
 	group.Go(func() { t.repeatOnTrigger(scanContext, newTrigger(), t.scanRemovedDirectories) })
 	if leader.Shard == model.RootDirectory.Home() {
 		group.Go(func() { t.repeatOnTrigger(scanContext, newTrigger(), t.checkAllPermissions) })
+		if version.GetActive() < 5 {
+			group.Go(func() { t.repeatOnTrigger(ctx, newTrigger(), t.probeEarlierRecords) })
+		}
 	}
 	group.Go(func() { t.trackFailingKeys(ctx) })
 	group.Go(t.scheduler.startDelayedExports)

@@ -80,7 +80,7 @@ func (f *Fixture) HoldLock(host int, path, finalScript string) (finish func() er
 	return f.holdDescriptor(host, path, "flock 3", finalScript)
 }
 
-// StartWaitingChown makes the file at path private, and gives it to uid while another process has an unsaved edit of it.
+// StartWaitingChown makes the file at path private, and gives it to uid during an unsaved edit by another process.
 func (f *Fixture) StartWaitingChown(path string, uid int) (finishWriter func() error) {
 	f.RunScript(0, `chmod 600 "$1"`, path)
 	f.RequireCommand("sync", path)

@@ -70,6 +70,7 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	}
 	previous, attributes := entry.Stat.Attributes, &entry.Stat.Attributes
 	request.Mask.Copy(attributes, &request.Attributes)
+	entry.recordChown(txn, request.Mask)
 	if request.Mask&protocol.SetPermissions != 0 {
 		entry.Stat.PermissionSource = model.PermissionsOwn
 	}

@@ -158,6 +158,7 @@ func (e *Entry) applyPendingPermissions(txn *statemachine.Txn, mask protocol.Att
 		return
 	}
 	e.PendingPermissions.applyTo(&e.Stat.Attributes, mask)
+	e.recordChown(txn, mask)
 	e.recordPermissionChange(txn, &protocol.SetAttributesRequest{Mask: mask})
 	e.Stat.PermissionSource = model.PermissionsOwn
 }

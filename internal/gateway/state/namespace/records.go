@@ -113,6 +113,8 @@ type Entry struct {
 	// CopyStamp is that of the last import that counts as a copy in place although its ETag differs, or nil. Its bytes
 	// can be new, so its race window starts then.
 	CopyStamp *Stamp
+	// LastChown is nil unless a file program has set the owner of a saved file.
+	LastChown *Chown
 
 	location model.Location
 	// stored is that of the record in the state, or zero.

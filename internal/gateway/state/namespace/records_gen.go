@@ -358,8 +358,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 39
-	o = append(o, 0xdc, 0x0, 0x27)
+	// array header, size 40
+	o = append(o, 0xdc, 0x0, 0x28)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -587,6 +587,15 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.CopyStamp.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "CopyStamp")
+			return
+		}
+	}
+	if z.LastChown == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.LastChown.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastChown")
 			return
 		}
 	}
@@ -1202,6 +1211,25 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.LastChown = nil
+		} else {
+			if z.LastChown == nil {
+				z.LastChown = new(Chown)
+			}
+			bts, err = z.LastChown.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastChown")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1308,6 +1336,11 @@ func (z *Entry) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.CopyStamp.Msgsize()
+	}
+	if z.LastChown == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.LastChown.Msgsize()
 	}
 	return
 }

@@ -11,7 +11,21 @@ import (
 // See journal/bugs/conflict-copy-of-removed-file.md.
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple LastPermissions
+//msgp:vartuple LastPermissions Chown
+
+// Chown is the owner that a file program has given a file at Revision. An import can state another one, which must not
+// get the unsaved writes of a handle.
+type Chown struct {
+	Revision model.Revision
+	UID      uint32
+}
+
+// recordChown follows the application of the attributes in mask to e.
+func (e *Entry) recordChown(txn *statemachine.Txn, mask protocol.AttributeMask) {
+	if mask&protocol.SetUID != 0 && e.Stat.Kind == model.KindFile && !e.Unsaved && txn.ClusterVersion >= 5 {
+		e.LastChown = &Chown{e.Stat.Revision, e.Stat.Attributes.UID}
+	}
+}
 
 // LastPermissions are those of a file when it left its name, and the Stat.ImportRevision that it had then.
 type LastPermissions struct {
@@ -19,6 +33,8 @@ type LastPermissions struct {
 	ImportRevision model.Revision
 	// KeyHash is that of the key that the file had, if another user than root could write the file, and otherwise 0.
 	KeyHash uint64
+	// Chown is the Entry.LastChown.
+	Chown *Chown
 }
 
 // makeLastPermissionsKey returns a key among the forwarding records, with which it is reclaimed.
@@ -27,7 +43,9 @@ func makeLastPermissionsKey(generation uint64, inode model.InodeID) []byte {
 }
 
 func (e *Entry) getLastPermissions() *LastPermissions {
-	last := &LastPermissions{Attributes: e.Stat.Attributes.GetPermissions(), ImportRevision: e.Stat.ImportRevision}
+	last := &LastPermissions{
+		Attributes: e.Stat.Attributes.GetPermissions(), ImportRevision: e.Stat.ImportRevision, Chown: e.LastChown,
+	}
 	if e.Stat.PendingPermissions != nil {
 		last.Attributes.RestrictMode(*e.Stat.PendingPermissions)
 	}
@@ -84,6 +102,8 @@ func restrictSavedCopy(
 				owner = winner.Stat.GetShownAttributes()
 			}
 			((protocol.SetUID | protocol.SetGID) &^ request.Mask).Copy(attributes, &owner)
+		} else if last.Chown != nil && last.Chown.Revision >= request.Base && request.Mask&protocol.SetUID == 0 {
+			attributes.UID = last.Chown.UID
 		}
 		limit.Stat.Attributes = last.Attributes
 	}

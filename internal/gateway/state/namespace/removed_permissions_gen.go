@@ -7,10 +7,67 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Chown) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	o = msgp.AppendUint32(o, z.UID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Chown) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UID, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Chown) Msgsize() (s int) {
+	s = 1 + z.Revision.Msgsize() + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LastPermissions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Attributes.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attributes")
@@ -22,6 +79,18 @@ func (z *LastPermissions) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.KeyHash)
+	if z.Chown == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Chown.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Chown", "Revision")
+			return
+		}
+		o = msgp.AppendUint32(o, z.Chown.UID)
+	}
 	return
 }
 
@@ -58,6 +127,51 @@ func (z *LastPermissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Chown = nil
+		} else {
+			if z.Chown == nil {
+				z.Chown = new(Chown)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Chown")
+				return
+			}
+			for zb0002 > 0 {
+				bts, err = z.Chown.Revision.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Chown", "Revision")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Chown.UID, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Chown", "UID")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -73,5 +187,10 @@ func (z *LastPermissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LastPermissions) Msgsize() (s int) {
 	s = 1 + z.Attributes.Msgsize() + z.ImportRevision.Msgsize() + msgp.Uint64Size
+	if z.Chown == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Chown.Revision.Msgsize() + msgp.Uint32Size
+	}
 	return
 }
