@@ -170,6 +170,9 @@ func TestTransferRefusesACopyWithOtherVersionIDsThanItsPermissionRecords(t *test
 		copiedID, err = replication.target.PutObject(t.Context(), probeKey, nil)
 		require.NoError(t, err)
 	}
+	_, _ = replication.target.SDK.DeleteObject(t.Context(), &s3.DeleteObjectInput{ // It is usually absent.
+		Bucket: replication.target.Bucket, Key: replication.target.GetFullKey(probeKey), VersionId: &sourceID,
+	})
 	replicaSite.startFirstGateway()
 	_, err = replicaSite.operator.runCommand("", "ownership", "transfer")
 	require.ErrorContains(t, err, "is a copy with other version ids")

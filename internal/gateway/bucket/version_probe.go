@@ -13,7 +13,10 @@ import (
 // A permission record names a version id, so no record applies in a copy of the bucket that has ids of its own. Two
 // objects reveal such a copy: a probe that is written once, and a witness whose key hashes the version id of the probe.
 
-const versionProbeKey = ReservedPrefix + "version-probe"
+const (
+	versionProbeKey      = ReservedPrefix + "version-probe"
+	maxProbeVersionCount = 100
+)
 
 func makeVersionWitnessKey(id model.VersionID) string {
 	return fmt.Sprintf("%s-%x", versionProbeKey, sha256.Sum256([]byte(id)))
@@ -55,15 +58,19 @@ func (c *Client) hasPermissionRecords(ctx context.Context) (bool, error) {
 
 // CheckVersionIDs fails with status.InvalidArgument if the bucket has permission records for other version ids.
 func (c *Client) CheckVersionIDs(ctx context.Context) error {
-	probe, err := c.headOrList(ctx, versionProbeKey, "")
-	if status.Is(err, status.NotFound) {
-		return nil
-	}
-	if err == nil {
-		_, err = c.headOrList(ctx, makeVersionWitnessKey(probe.Version), "")
-	}
-	if !status.Is(err, status.NotFound) {
+	var probes []Version
+	err := c.ScanHistory(ctx, versionProbeKey, func(probe *Version) bool {
+		probes = append(probes, *probe)
+		return len(probes) < maxProbeVersionCount
+	})
+	if err != nil || len(probes) == 0 || probes[0].IsDeleteMarker {
 		return err
+	}
+	for _, probe := range probes { // The restore of a backup adds a version above the one that has the witness.
+		_, err = c.headOrList(ctx, makeVersionWitnessKey(probe.Version), "")
+		if !status.Is(err, status.NotFound) {
+			return err
+		}
 	}
 	hasRecords, err := c.hasPermissionRecords(ctx)
 	if !hasRecords {

@@ -74,6 +74,8 @@ type recoveryRequest struct {
 	Applied       []uint64
 	MarkerRepairs []namespace.MarkerRepair
 	Draft         *namespace.StagedDraft
+	// ToolVersion is the version.Cluster of the command, in every step. It is 0 for version 4.
+	ToolVersion int
 }
 
 type recoveryReply struct {

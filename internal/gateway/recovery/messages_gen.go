@@ -1204,8 +1204,8 @@ func (z *recoveryReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, z.Cursor)
@@ -1304,6 +1304,7 @@ func (z *recoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt(o, z.ToolVersion)
 	return
 }
 
@@ -1635,6 +1636,14 @@ func (z *recoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ToolVersion, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ToolVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1694,6 +1703,7 @@ func (z *recoveryRequest) Msgsize() (s int) {
 	} else {
 		s += z.Draft.Msgsize()
 	}
+	s += msgp.IntSize
 	return
 }
 

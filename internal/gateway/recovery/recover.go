@@ -20,6 +20,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 const (
@@ -246,7 +247,7 @@ func (r *recovery) runOnShards(ctx context.Context, run func(context.Context, st
 
 // callShard returns once the step of request is complete on its shard.
 func (r *recovery) callShard(ctx context.Context, request recoveryRequest, handleReply replyHandler) error {
-	request.SkippedKeys = r.skippedKeys
+	request.SkippedKeys, request.ToolVersion = r.skippedKeys, version.Cluster
 	for hasMore := true; hasMore; hasMore = len(request.Cursor) > 0 {
 		reply, err := membership.CallShard(ctx, r.Router, request.Shard, recoveryMethod, &request)
 		if err != nil {

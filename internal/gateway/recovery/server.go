@@ -18,6 +18,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
@@ -40,6 +41,9 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 	switch step := request.Step; {
 	case request.Shard == statemachine.SystemShard || step >= stepCount:
 		err = status.Errorf(status.InvalidArgument, "shard %d has no recovery step %d", request.Shard, step)
+	case step == stepSuspend && request.ToolVersion < 5 && version.GetActive() >= 5:
+		err = status.Errorf(status.InvalidArgument,
+			"an earlier release of duplexfs recover would lose saved data: run that of the gateways")
 	case step == stepSuspend:
 		err = suspendShard(ctx, caller, request, reply)
 	case step == stepAwaitLeases: // outlasts the leases, the commands and the exports that preceded stepSuspend
