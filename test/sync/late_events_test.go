@@ -4,6 +4,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,6 +48,24 @@ func TestRenameAndLinkStartFromADeleteWhoseEventIsLate(t *testing.T) {
 		f.Hosts[0].RequireFailure("ln erased link", "No such file")
 	})
 	f.WaitForTree(e2e.Tree{"batch": "second"})
+}
+
+func TestCreateWaitsForTheRunningImportOfADeletedPut(t *testing.T) {
+	f := e2e.StartMinimalCluster(t)
+	f.ImportObject("document", "first")
+	f.DeleteObject("document")
+	f.WaitForTree(e2e.Tree{})
+	f.WaitForMeasuredFeed()
+	f.ApplyToGateways(control.Rule{
+		Action: control.Delay, Delay: time.Second, Operations: []string{"ListObjectVersions"},
+	})
+	f.PutObject("document", "deleted")
+	f.WaitForHeldRequests(true)
+	f.DeleteObject("document")
+	f.Hosts[0].MustWriteFile("document", "file")
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForQueuedEvents(0)
+	f.WaitForTree(e2e.Tree{"document": "file"})
 }
 
 func TestFileLosesOnlyToAPutAndDeleteThatFollowItsCreation(t *testing.T) {

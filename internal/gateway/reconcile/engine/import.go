@@ -15,7 +15,8 @@ import (
 
 // IsEmpty reports whether there is no reason to check the key.
 func (h *Hints) IsEmpty() bool {
-	return len(h.Created) == 0 && len(h.Markers) == 0 && !h.HasOtherEvent && !h.IsForced && !h.NeedsExport
+	return len(h.Created) == 0 && len(h.Markers) == 0 && !h.HasOtherEvent && !h.IsForced && !h.NeedsExport &&
+		!h.AwaitsWorker
 }
 
 // Merge adds the reasons of other to h.
@@ -26,7 +27,7 @@ func (h *Hints) Merge(other Hints) {
 	h.Created, h.Markers = appendMissing(h.Created, other.Created), appendMissing(h.Markers, other.Markers)
 	h.HasOtherEvent, h.IsForced = h.HasOtherEvent || other.HasOtherEvent, h.IsForced || other.IsForced
 	h.NeedsExport, h.FirstVersion = h.NeedsExport || other.NeedsExport, cmp.Or(other.FirstVersion, h.FirstVersion)
-	h.ListedETag = cmp.Or(other.ListedETag, h.ListedETag)
+	h.ListedETag, h.AwaitsWorker = cmp.Or(other.ListedETag, h.ListedETag), h.AwaitsWorker || other.AwaitsWorker
 	if other.History != nil {
 		h.History = other.History
 	}

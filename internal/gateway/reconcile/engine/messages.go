@@ -38,6 +38,8 @@ type Hints struct {
 	// OtherEventAge, if positive, is a lower bound of the age of the one event that HasOtherEvent stands for. Merge
 	// drops it.
 	OtherEventAge time.Duration
+	// AwaitsWorker only waits for the key's running worker. It causes no request to the bucket.
+	AwaitsWorker bool
 }
 
 // ListedVersion is an element of Hints.History.

@@ -72,8 +72,8 @@ func (z Announcement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
 	for za0001 := range z.Created {
 		o, err = z.Created[za0001].MarshalMsg(o)
@@ -121,6 +121,7 @@ func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.History[za0003].IsDeleteMarker)
 	}
 	o = msgp.AppendDuration(o, z.OtherEventAge)
+	o = msgp.AppendBool(o, z.AwaitsWorker)
 	return
 }
 
@@ -331,6 +332,14 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AwaitsWorker, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitsWorker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -363,7 +372,7 @@ func (z *Hints) Msgsize() (s int) {
 	for za0003 := range z.History {
 		s += 1 + z.History[za0003].ID.Msgsize() + msgp.Int64Size + msgp.BoolSize
 	}
-	s += msgp.DurationSize
+	s += msgp.DurationSize + msgp.BoolSize
 	return
 }
 

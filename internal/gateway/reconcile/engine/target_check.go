@@ -37,6 +37,19 @@ type targetState struct {
 	prefix string
 }
 
+// mayHaveOutdatedImport reports whether a running import can still commit a version that the newest delete marker
+// has replaced. It would displace the new file.
+func (s *targetState) mayHaveOutdatedImport() bool {
+	if s.newest.Object != nil || s.newest.ID == "" {
+		return false
+	}
+	if s.record == nil {
+		return true
+	}
+	record := &s.record.Record
+	return !record.Base.Exists() && record.Intent == nil && !record.Knows(s.newest.ID)
+}
+
 // readTargetState sends the HEAD of key, the key of target in directory, and overlaps all queries with it. A rename
 // does not wait for another shard here. If that has a newer prefix, its new key stays unchecked.
 func (e *Engine) readTargetState(
@@ -99,7 +112,11 @@ func (e *Engine) CheckTarget(ctx context.Context, target Target) (*namespace.Tar
 	if target.MayReplace && newest.Object != nil && !e.precedesChange(newest.Object, &source.Stat) {
 		return check, nil
 	}
-	if state.record != nil && isVersion(newest.Object, state.record.Record.Base.MakeRef(key)) {
+	if state.mayHaveOutdatedImport() {
+		if err := e.ImportKeys(ctx, []KeyHints{{key, Hints{AwaitsWorker: true}}}); err != nil {
+			return nil, err
+		}
+	} else if state.record != nil && isVersion(newest.Object, state.record.Record.Base.MakeRef(key)) {
 		return check, nil
 	}
 	isKnown, err := e.isKnownVersion(ctx, key, newest.Object)
