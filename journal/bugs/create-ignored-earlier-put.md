@@ -9,8 +9,10 @@
 - **Fix:** each create, link and rename sends one HEAD for its new key, beside the check of its source, and imports what it finds. The rename of a directory also sends a listing.
   The file records the newest version or delete marker that this has seen. If an event later shows a PUT and a delete above that, the file loses as if they had arrived in time. So does a new conflict copy.
   An import's stamp also has a lower bound of the PUT's age, so a PUT that is provably older than a temporary file no longer defeats it.
+  If the HEAD finds an unknown delete marker, the call also waits for the key's running import, which can still commit the deleted PUT. That wait sends no request to the store.
 - **Remaining:** the store's times have whole seconds. A PUT that came up to 2 s before a temporary file's creation, and is not imported by then, still defeats its rename. After a check has failed for 3 s, the call proceeds and an earlier change counts as a race.
   If the delete's event is lost, or follows a later save of the exported file, the file keeps its name.
+  Until the event of a delete arrives, the kernel answers an exclusive create or a link with `EEXIST` from its lookup. A check there would add a HEAD to each attempt at a contended lock file, with the directory locked.
 
 | Option | Result |
 |---|---|
@@ -34,4 +36,5 @@ They now overlap it, which was not measured there. A host's kernel locks the dir
 - **Price:** at load 1, 10% of the 30,800 actions a second add a HEAD, which computes to $106 a day. One pair of runs of `bench claims --load 0.01` had $1.12 more for HEADs.
   With all fixes of races, it left 6 retained copies in 1,067 saves instead of 5 in 1,007.
 - **Tests:** `TestCreateStartsFromAPutWhoseEventIsLate`, `TestRenameAndLinkStartFromADeleteWhoseEventIsLate`, `TestFileLosesOnlyToAPutAndDeleteThatFollowItsCreation`,
+  `TestCreateWaitsForTheRunningImportOfADeletedPut`, `TestKnownBugExclusiveCreateFailsUntilTheEventOfADelete`,
   `TestSequentialCallsGiveTheResultOfTheirOrderUnderLateEvents`, `TestRandomSchedulesWithChecksOfNamesKeepPromises`.

@@ -68,6 +68,18 @@ func TestCreateWaitsForTheRunningImportOfADeletedPut(t *testing.T) {
 	f.WaitForTree(e2e.Tree{"document": "file"})
 }
 
+// See journal/bugs/create-ignored-earlier-put.md.
+func TestKnownBugExclusiveCreateFailsUntilTheEventOfADelete(t *testing.T) {
+	f := e2e.StartMinimalCluster(t)
+	f.ImportObject("lock", "object")
+	runWithStalledFeed(f, func() {
+		f.DeleteObject("lock")
+		_, err := f.Hosts[0].Open("lock", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+		require.ErrorIs(t, err, syscall.EEXIST, "the known bug did not show")
+	})
+	f.WaitForTree(e2e.Tree{})
+}
+
 func TestFileLosesOnlyToAPutAndDeleteThatFollowItsCreation(t *testing.T) {
 	f := e2e.StartMinimalCluster(t)
 	runWithStalledFeed(f, func() {
