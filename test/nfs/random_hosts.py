@@ -28,7 +28,8 @@ def read_bytes(path):
 class Program:
     """Changes the files that all programs share, and one of its own, which it compares with a local file."""
 
-    def __init__(self, name, seed, local_directory):
+    def __init__(self, name, seed, local_directory, omitted_step=None):
+        self.omitted_step = omitted_step
         self.name, self.generator, self.local_path = name, random.Random(f"{seed} {name}"), f"{local_directory}/{name}"
         self.ledger = os.open("ledger", os.O_RDWR | os.O_APPEND)
         self.synced_records, self.seen_count, self.history = [], 0, collections.deque(maxlen=6)
@@ -39,6 +40,7 @@ class Program:
         self.append_through_logger(b"first\n")
 
     def run_steps(self, step_count, step_names):
+        step_names = [name for name in step_names if name != self.omitted_step]
         for _ in range(step_count):
             getattr(self, self.generator.choice(step_names))()
 

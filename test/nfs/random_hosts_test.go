@@ -31,7 +31,7 @@ var (
 	hostsInterrupt = flag.Bool("hosts-interrupt", false, "also move the NFS hosts while their programs run")
 )
 
-// Three processes of two users on each of two NFS hosts, a FUSE host and an object client share files. No revision may
+// Four processes of two users on each of two NFS hosts, a FUSE host and an object client share files. No revision may
 // be a mix, no synced record may be lost, and a process's own file must equal a local one.
 func TestRandomProgramsOfSeveralHosts(t *testing.T) {
 	for seed := *hostsSeed; seed < *hostsSeed+*hostsSeedCount; seed++ {
@@ -45,14 +45,17 @@ func (f *fixture) runRandomPrograms(seed int) {
 		open("report", "wb").write(make_record("first", 0, random.Random(0)))
 		os.chmod("report", 0o666)`)
 	hosts := []*host{f.mountHost(0), f.mountHost(1)}
+	// An unlock can publish the rewrite of another process of its user, so one user does not lock, and one not rewrite.
+	omittedSteps := []string{"rewrite_report", "append_under_lock"}
 	var programs []*process
-	for index := range 6 {
+	for index := range 8 {
 		program := hosts[index%2].startProcess()
 		program.runSource(randomProgramSource)
 		program.runSource(fmt.Sprintf(`
 		set_user(%d)
 		os.mkdir(local_directory := "/tmp/%s-%d")
-		program = Program("nfs%[3]d", %d, local_directory)`, 1000+index/4, f.name, index, seed))
+		program = Program("nfs%[3]d", %d, local_directory, %q)`,
+			1000+index/4, f.name, index, seed, omittedSteps[index/4]))
 		programs = append(programs, program)
 	}
 	steps := fmt.Sprintf(`program.run_steps(%d, %q.split(","))`, *hostsStepCount, *hostsSteps)

@@ -14,20 +14,21 @@ const loggerScript = "exec 3>>f; echo a >&3; "
 
 // scriptsByName start with the file f, and end with all their descriptors closed.
 var scriptsByName = map[string]string{
-	"rotation":                 loggerScript + ": >f; echo b >&3; cat f; : >f; echo c >&3; echo d >>f; echo e >&3",
-	"rotation of an idle log":  "exec 3>>f; : >f; echo b >&3; cat f",
-	"rotation with a header":   loggerScript + "echo header >f; echo b >&3; cat f",
-	"rotation by cp":           loggerScript + "cp f g; cp /dev/null f; echo b >&3; cat f g",
-	"rotation by truncate":     loggerScript + "truncate -s 0 f; cat f; echo b >&3; cat f",
-	"truncate of an idle log":  "exec 3>>f; truncate -s 0 f; echo b >&3; cat f",
-	"cp under flock":           "flock f sh -c 'echo new >g; cp g f; sync f; cat f; echo x >>f; sed -i s/new/NEW/ f'",
-	"dd under flock":           "flock f sh -c 'printf X | dd of=f conv=notrunc status=none; cat f; echo y >>f; cat f'",
-	"truncate under flock":     "flock f sh -c 'truncate -s 2 f; cat f; echo y >>f; cat f'",
-	"append beside the holder": "exec 9>>f; flock 9; echo x >>f; echo y >&9; cat f",
-	"two appending redirects":  "sh -c 'echo a; echo b >&2; echo c' >>f 2>>f",
-	"append to /dev/stderr":    "(echo one; echo two >>/dev/stderr; echo three | tee -a /dev/stderr) >>f 2>&1",
-	"/dev/fd without a name":   "exec 3<f; rm f; cat /dev/fd/3",
-	"/dev/fd for writing":      "exec 3<>f; cat /dev/fd/3",
+	"rotation":                     loggerScript + ": >f; echo b >&3; cat f; : >f; echo c >&3; echo d >>f; echo e >&3",
+	"rotation of an idle log":      "exec 3>>f; : >f; echo b >&3; cat f",
+	"rotation with a header":       loggerScript + "echo header >f; echo b >&3; cat f",
+	"rotation by cp":               loggerScript + "cp f g; cp /dev/null f; echo b >&3; cat f g",
+	"rotation by truncate":         loggerScript + "truncate -s 0 f; cat f; echo b >&3; cat f",
+	"truncate of an idle log":      "exec 3>>f; truncate -s 0 f; echo b >&3; cat f",
+	"two truncates of an idle log": "exec 3>>f; truncate -s 2 f; truncate -s 0 f; touch -m f; echo b >&3; cat f",
+	"cp under flock":               "flock f sh -c 'echo new >g; cp g f; sync f; cat f; echo x >>f; sed -i s/new/NEW/ f'",
+	"dd under flock":               "flock f sh -c 'printf X | dd of=f conv=notrunc status=none; cat f; echo y >>f; cat f'",
+	"truncate under flock":         "flock f sh -c 'truncate -s 2 f; cat f; echo y >>f; cat f'",
+	"append beside the holder":     "exec 9>>f; flock 9; echo x >>f; echo y >&9; cat f",
+	"two appending redirects":      "sh -c 'echo a; echo b >&2; echo c' >>f 2>>f",
+	"append to /dev/stderr":        "(echo one; echo two >>/dev/stderr; echo three | tee -a /dev/stderr) >>f 2>&1",
+	"/dev/fd without a name":       "exec 3<f; rm f; cat /dev/fd/3",
+	"/dev/fd for writing":          "exec 3<>f; cat /dev/fd/3",
 }
 
 func TestScriptGetsTheResultOfALocalDisk(t *testing.T) {
@@ -208,6 +209,30 @@ func TestOverwriteOfASecondUserDoesNotMixWithTheFirst(t *testing.T) {
 	first.runSource(`os.write(report, b"aaaaaaaa"); os.close(report)`)
 	second.runSource(`os.write(report, b"bbbb"); assert_equal(get_errno(os.close, report), "EIO")`)
 	f.requireContent("report", "aaaaaaaa")
+}
+
+func TestTouchDoesNotCountAsASecondWriter(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("report", "old")
+	f.mountHost(0).runSource(`
+		report = os.open("report", os.O_WRONLY | os.O_CREAT)
+		run_shell("touch report")
+		os.write(report, b"new")
+		os.close(report)`)
+	f.requireContent("report", "new")
+}
+
+func TestAppendsToARenamedEmptyFileArePublished(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("log", "old")
+	f.mountHost(1).runSource(defineOpens + `
+		log = os.open("temporary", os.O_RDWR | os.O_CREAT | os.O_EXCL)
+		os.rename("temporary", "log")
+		write_synced(log, b"a,")
+		write_file("log", "b,", "a")
+		write_synced(log, b"c,")`)
+	f.requireContent("log", "a,b,c,")
+	require.Empty(t, f.listConflictCopies())
 }
 
 func TestCloseOfAReaderDoesNotPublishANewFile(t *testing.T) {

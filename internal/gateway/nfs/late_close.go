@@ -31,7 +31,7 @@ func (c *compound) expectClose(v *view) {
 }
 
 // expectCreatorClose precedes the rename of the file with stat. Linux flushes nothing within one directory. With
-// hasTarget, the core would publish the empty file, after which the cached writes would pass for appends.
+// hasTarget, the core would publish the empty file, and that save would end the wait.
 func (c *compound) expectCreatorClose(stat *model.Stat, hasTarget bool) {
 	if stat.Kind != model.KindFile || stat.Revision != 0 {
 		return
@@ -43,9 +43,13 @@ func (c *compound) expectCreatorClose(stat *model.Stat, hasTarget bool) {
 		if !isBareCreate || !v.usage.hasOverwritten || v.file.GetOpener() != c.user.getCaller().Actor {
 			continue
 		}
-		if !hasTarget || c.publishOpenView(v) == nil && c.beginRewrite(v) == nil { // The rename reports an error.
-			c.expectClose(v)
+		if hasTarget && c.publishOpenView(v) != nil { // The rename reports the error.
+			continue
 		}
+		if hasTarget {
+			v.draft = draft{}
+		}
+		c.expectClose(v)
 	}
 }
 

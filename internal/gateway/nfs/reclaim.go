@@ -165,6 +165,10 @@ func (c *openCall) restoreView(t *takeover, v *view, remains *session.Remains) e
 		return err
 	}
 	v.restoreDraft(restored, remains)
+	// A truncation to 0 is a rewrite unless it is that of resizeLog.
+	if d := &v.draft; c.mode == writeMode && d.hasTruncation && !d.isRewrite && restored.GetStat().Size == 0 {
+		d.isEdit, d.savedSize = false, 0
+	}
 	// The draft lists the files whose locks its author held, which a rewrite can have preceded.
 	isGuarded := !v.draft.isRewrite && (restored.GetStatus().HasWrites || restored.GetStat().Revision > 0)
 	c.client.setCommitted(v, isGuarded)

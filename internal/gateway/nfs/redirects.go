@@ -41,6 +41,8 @@ type redirect struct {
 	// writerTime is on clock.Now. Before it, no LOOKUP returns the handle of a writer.
 	writerTime  time.Duration
 	lookupCount uint32
+	// Before changeRetryTime, on clock.Now, a change by name can be the only repetition of a refused one.
+	changeRetryTime time.Duration
 	// lastHandle is that which the host has last been given for the name.
 	lastHandle fileHandle
 	// attempts has the OPENs by handle that have been refused since the last request by name.
@@ -132,17 +134,20 @@ func (c *compound) redirectToWriter() error {
 	if shown == nil || !shown.getMode().hasWrite() || shown.handle == c.current.handle {
 		return nil
 	}
-	if r := c.client.findRedirect(c.current.handle); r != nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.awaitedOpenCount, r.writerTime = 0, 0
+	r := c.client.addRedirect(c.current.handle)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if clock.Now() < r.changeRetryTime {
+		return nil
 	}
+	r.awaitedOpenCount, r.writerTime, r.changeRetryTime = 0, 0, clock.Now()+writerDelay
 	return errStale
 }
 
-// refuseHandle returns the error for a request with handle, whose repetition has openCount OPENs by name.
-func (c *client) refuseHandle(handle fileHandle, openCount int) error {
+// addRedirect returns the redirect of handle, which it creates if necessary.
+func (c *client) addRedirect(handle fileHandle) *redirect {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	r := c.findRedirect(handle)
 	if r == nil {
 		r = &redirect{lookupCount: rand.Uint32(), attempts: map[openAttempt]attemptHistory{}}
@@ -150,10 +155,18 @@ func (c *client) refuseHandle(handle fileHandle, openCount int) error {
 	for _, key := range listRedirectKeys(handle) {
 		c.redirects.setValue(key, r)
 	}
-	c.mutex.Unlock()
+	return r
+}
+
+// refuseHandle returns the error for a request with handle, whose repetition has openCount OPENs by name.
+func (c *client) refuseHandle(handle fileHandle, openCount int) error {
+	r := c.addRedirect(handle)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.awaitedOpenCount, r.writerTime = r.awaitedOpenCount+openCount, clock.Now()+writerDelay
+	if openCount == 0 {
+		r.changeRetryTime = r.writerTime
+	}
 	return errStale
 }
 

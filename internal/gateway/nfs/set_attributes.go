@@ -146,9 +146,12 @@ func (c *compound) prepareTimeChange(change *attributeChange) error {
 	switch v := findView(file.views, handle); {
 	case v == nil && change.hasExplicitTime:
 		return c.redirectToWriter()
-	case v != nil && v.file != nil && change.mask == protocol.SetModifyTime && !change.hasExplicitTime:
+	case v == nil || v.file == nil:
+	case change.mask == protocol.SetModifyTime && !change.hasExplicitTime && v.hasUnmatchedResize():
 		// This is an ftruncate to the size that the host has cached. After that of resizeLog it shows a second rewriter.
-		v.draft.isMixed = v.draft.isMixed || v.isTruncating() && !v.draft.isEdit
+		v.draft.isMixed = true
+	case !v.file.GetStatus().HasWrites:
+		v.recordTouch(c.user.uid)
 	}
 	return nil
 }

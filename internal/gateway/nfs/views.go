@@ -64,6 +64,7 @@ type view struct {
 	hasOnlyLockedEdits bool
 	opens              []*openState
 	draft              draft
+	changeCount        uint64
 	usage              usage
 	lag                lag
 	sizeGate           sizeGate

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
-	"slices"
+	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
@@ -21,6 +21,9 @@ const (
 	maxPageBytes = 64 << 10
 	// maxAppendedRangeCount is far above the number of writes that can overtake each other.
 	maxAppendedRangeCount = 1024
+	// rewriteProbeDelay holds an unlock back before it publishes a rewrite. Its caller is blocked meanwhile, so a write
+	// in that time shows that the rewrite is another process's.
+	rewriteProbeDelay = 250 * time.Millisecond
 )
 
 // draft describes the unpublished changes of a view. It is outdated while the handle of the core is clean.
@@ -34,6 +37,9 @@ type draft struct {
 	firstOffset uint64
 	// hasTruncation means that the draft removes bytes. isCommitted means that a commit has followed its last change.
 	hasTruncation, isCommitted bool
+	// isOpenRewrite means that an open has begun the rewrite. hasUnmatchedResize means that no open for writing has
+	// followed that of resizeLog, so that a further resize is that of a second rewriter.
+	isOpenRewrite, hasUnmatchedResize bool
 	// isAwaitingTruncation and hasLostRace describe an append beside the truncation of a sibling: see siblings.go.
 	isAwaitingTruncation, hasLostRace bool
 	// editor, if not nil, has last overwritten or resized. isMixed means that another can have too: see writers.go.
@@ -52,6 +58,8 @@ func (d *draft) isPureAppend() bool {
 	return !d.isEdit && len(d.appended) == 1 && d.appended[0].Start == d.savedSize
 }
 
+func (v *view) hasUnmatchedResize() bool { return v.draft.hasUnmatchedResize && v.isTruncating() }
+
 func (v *view) isEditing() bool { return v.draft.isEdit && v.file.GetStatus().IsDirty }
 
 // beginChange precedes each change of the content of v by writer.
@@ -62,7 +70,7 @@ func (c *client) beginChange(v *view, writer *user) {
 		v.draft = draft{savedSize: stat.Size, isEdit: stat.Revision == 0, sequence: c.changeCount.Add(1),
 			author: author, firstOffset: stat.Size}
 	}
-	v.draft.isCommitted = false
+	v.draft.isCommitted, v.changeCount = false, v.changeCount+1
 	if v.draft.author != author {
 		v.draft.author = 0
 	}
@@ -76,7 +84,7 @@ func (c *client) beginChange(v *view, writer *user) {
 func (c *client) recordRewrite(v *view, writer *user) {
 	v.draft = draft{}
 	c.beginChange(v, writer)
-	v.draft.isEdit, v.draft.isRewrite, v.draft.hasTruncation = true, true, true
+	v.draft.isEdit, v.draft.isRewrite, v.draft.isOpenRewrite, v.draft.hasTruncation = true, true, true, true
 	// The truncation of an empty file leaves the handle of the core clean.
 	v.usage.hasOverwritten, v.usage.mayBeRewrite = true, !v.file.GetStatus().IsDirty
 	c.mutex.Lock()
@@ -90,6 +98,13 @@ func (c *client) forgetDraft(v *view) {
 	defer c.mutex.Unlock()
 	delete(c.committedViews, v)
 	delete(c.rewrittenViews, v)
+}
+
+func (c *client) isCommitted(v *view) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, isCommitted := c.committedViews[v]
+	return isCommitted
 }
 
 func (c *client) setCommitted(v *view, isCommitted bool) {
@@ -223,7 +238,7 @@ func (c *compound) writeView(v *view, open *openState, data []byte, offset uint6
 	c.client.beginChange(v, &c.user)
 	d, end := &v.draft, offset+uint64(len(data))
 	if mayBeRewrite {
-		d.isEdit, d.isRewrite, v.usage.mayBeRewrite = true, true, false
+		d.isEdit, d.isRewrite, d.isOpenRewrite, v.usage.mayBeRewrite = true, true, true, false
 	}
 	err = v.file.WriteAt(c.user.getCaller(), data, offset)
 	if offset < d.savedSize {
@@ -312,6 +327,7 @@ func (c *compound) resizeView(v *view, open *openState, size uint64, isOpening b
 	hadOverwritten := v.usage.hasOverwritten
 	if size == 0 && !v.file.GetStatus().IsDirty {
 		err = c.beginRewrite(v)
+		v.draft.isOpenRewrite = isOpening
 	} else {
 		err = c.setSize(v, size)
 	}
@@ -332,7 +348,7 @@ func (c *compound) setSize(v *view, size uint64) error {
 // resizeLog changes the size of v for a caller whose close the server will not see. Unless isFinal, the writers of v
 // can be rewriting it, so the size is published only with the first append.
 func (c *compound) resizeLog(v *view, size uint64, isFinal bool) error {
-	wasEditing, isRepeated := v.isEditing() || v.file.GetStat().Revision == 0, v.isTruncating()
+	wasEditing, isRepeated := v.isEditing() || v.file.GetStat().Revision == 0, v.hasUnmatchedResize()
 	err := c.setSize(v, size)
 	if err != nil || wasEditing {
 		return err
@@ -341,7 +357,7 @@ func (c *compound) resizeLog(v *view, size uint64, isFinal bool) error {
 		return c.publishOpenView(v)
 	}
 	d := &v.draft
-	d.isEdit, d.isMixed, d.savedSize, d.appended = false, isRepeated, size, nil
+	d.isEdit, d.isMixed, d.hasUnmatchedResize, d.savedSize, d.appended = false, isRepeated, true, size, nil
 	return c.commitView(v)
 }
 
@@ -414,17 +430,23 @@ func (c *client) getWriteVerifier() uint64 { return c.instanceID + c.failureCoun
 func (c *compound) publishGuardedViews(locked *view, grantSequence uint64) (err error) {
 	owner := c.client
 	owner.mutex.Lock()
-	candidates := slices.AppendSeq(slices.Collect(maps.Keys(owner.committedViews)), maps.Keys(owner.rewrittenViews))
+	candidates := maps.Clone(owner.committedViews)
+	maps.Copy(candidates, owner.rewrittenViews)
 	owner.mutex.Unlock()
-	for _, v := range candidates {
+	for v := range candidates {
 		if v == locked {
 			continue
 		}
 		file := owner.lockFile(v.handle.inode)
-		owner.mutex.Lock()
-		_, isCommitted := owner.committedViews[v]
-		owner.mutex.Unlock()
 		isGuarded := v.draft.sequence > grantSequence && v.draft.author == model.MakeUser(c.user.uid)
+		isCommitted := owner.isCommitted(v)
+		if isGuarded && isCommitted && v.draft.isOpenRewrite && !v.hasExclusiveLock() {
+			changeCount := v.changeCount
+			owner.unlockFile(file)
+			time.Sleep(rewriteProbeDelay)
+			file = owner.lockFile(v.handle.inode)
+			isCommitted = owner.isCommitted(v) && v.changeCount == changeCount
+		}
 		switch {
 		case !isGuarded || v.hasExclusiveLock():
 		case isCommitted:

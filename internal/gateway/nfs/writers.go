@@ -21,13 +21,22 @@ func (o *openState) recordWriter(call *openCall) {
 		return
 	}
 	w := &o.writers
-	w.count++
+	w.count, o.view.draft.hasUnmatchedResize = w.count+1, false
 	w.isCloseHidden, w.mayTruncate = o.getStrongestMode() >= call.mode, call.mode == readWriteMode || call.isReopen
 	if call.isReclaim && o.view.isLog() { // It stands for any number of descriptors.
 		w.count, w.isCloseHidden = w.count+1, true
 	}
 	if call.mode == writeMode && !call.isReopen {
 		w.unprovenCount++
+	}
+}
+
+// recordTouch follows a change of the time by uid, with which touch(1) shows that its open has no writes.
+func (v *view) recordTouch(uid uint32) {
+	for _, open := range v.opens {
+		if open.uid == uid && open.writers.unprovenCount > 1 {
+			open.writers.unprovenCount--
+		}
 	}
 }
 
