@@ -12,6 +12,7 @@
 | A reader joins its user's writer | Not built. It would see an unfinished edit. |
 | Store a merged view's end after its save | Not built. A takeover between the two would repeat the append. The draft is staged first instead. |
 
+- **Regressions of the first fix,** found by a second tester (a model): `touch`, a second `truncate` of an idle log and a `truncate` of a new one passed for a second writer and gave `EIO`. A change by name could be refused twice, and so fail with `ESTALE`. A takeover forgot the rewrite of an empty file, which its handle now marks.
 - **Cost:** an append through a view that has missed a publication takes three commands instead of one, until its close or its next lock. A write-only open of an empty file takes a second OPEN.
 - **Open:** Linux reports no close of a user's second write-only descriptor. `truncate -s 0` beside that user's logger thus sends the requests of a program that goes on to rewrite the file, and is published at once. Two writers of a new file without `O_TRUNC` send those of two appenders, and mix in the host's cache.
 - **Tests:** `test/nfs/scripts_test.go`, and `known_issues_test.go` for what is open.

@@ -44,6 +44,19 @@ func TestInterruptedOpenPublishesNothing(t *testing.T) {
 	require.Empty(t, f.listConflictCopies())
 }
 
+func TestRewriteOfAnEmptyFileStaysUnpublishedAcrossATakeover(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("report", "")
+	h := f.mountHost(0)
+	h.runSource(defineOpens + `
+		report = open_rewrite("report")`)
+	h.SetTarget(f.cluster.Info.NFSAddresses[1])
+	h.runSource(`write_synced(report, b"half")`)
+	f.requireContent("report", "")
+	h.runSource(`os.close(report)`)
+	f.requireContent("report", "half")
+}
+
 func TestInterruptedLockPublishesNothing(t *testing.T) {
 	f := newFixture(t)
 	f.writeFile("report", "old")

@@ -14,21 +14,22 @@ const loggerScript = "exec 3>>f; echo a >&3; "
 
 // scriptsByName start with the file f, and end with all their descriptors closed.
 var scriptsByName = map[string]string{
-	"rotation":                     loggerScript + ": >f; echo b >&3; cat f; : >f; echo c >&3; echo d >>f; echo e >&3",
-	"rotation of an idle log":      "exec 3>>f; : >f; echo b >&3; cat f",
-	"rotation with a header":       loggerScript + "echo header >f; echo b >&3; cat f",
-	"rotation by cp":               loggerScript + "cp f g; cp /dev/null f; echo b >&3; cat f g",
-	"rotation by truncate":         loggerScript + "truncate -s 0 f; cat f; echo b >&3; cat f",
-	"truncate of an idle log":      "exec 3>>f; truncate -s 0 f; echo b >&3; cat f",
-	"two truncates of an idle log": "exec 3>>f; truncate -s 2 f; truncate -s 0 f; touch -m f; echo b >&3; cat f",
-	"cp under flock":               "flock f sh -c 'echo new >g; cp g f; sync f; cat f; echo x >>f; sed -i s/new/NEW/ f'",
-	"dd under flock":               "flock f sh -c 'printf X | dd of=f conv=notrunc status=none; cat f; echo y >>f; cat f'",
-	"truncate under flock":         "flock f sh -c 'truncate -s 2 f; cat f; echo y >>f; cat f'",
-	"append beside the holder":     "exec 9>>f; flock 9; echo x >>f; echo y >&9; cat f",
-	"two appending redirects":      "sh -c 'echo a; echo b >&2; echo c' >>f 2>>f",
-	"append to /dev/stderr":        "(echo one; echo two >>/dev/stderr; echo three | tee -a /dev/stderr) >>f 2>&1",
-	"/dev/fd without a name":       "exec 3<f; rm f; cat /dev/fd/3",
-	"/dev/fd for writing":          "exec 3<>f; cat /dev/fd/3",
+	"rotation":                 loggerScript + ": >f; echo b >&3; cat f; : >f; echo c >&3; echo d >>f; echo e >&3",
+	"rotation of an idle log":  "exec 3>>f; : >f; echo b >&3; cat f",
+	"rotation with a header":   loggerScript + "echo header >f; echo b >&3; cat f",
+	"rotation by cp":           loggerScript + "cp f g; cp /dev/null f; echo b >&3; cat f g",
+	"rotation by truncate":     loggerScript + "truncate -s 0 f; cat f; echo b >&3; cat f",
+	"truncate of an idle log":  "exec 3>>f; truncate -s 0 f; echo b >&3; cat f",
+	"two truncates, idle log":  "exec 3>>f; truncate -s 2 f; truncate -s 0 f; touch -m f; echo b >&3; cat f",
+	"truncate of a new log":    "rm f; " + loggerScript + "truncate -s 0 f; echo b >&3; cat f",
+	"cp under flock":           "flock f sh -c 'echo new >g; cp g f; sync f; cat f; echo x >>f; sed -i s/new/NEW/ f'",
+	"dd under flock":           "flock f sh -c 'printf X | dd of=f conv=notrunc status=none; cat f; echo y >>f; cat f'",
+	"truncate under flock":     "flock f sh -c 'truncate -s 2 f; cat f; echo y >>f; cat f'",
+	"append beside the holder": "exec 9>>f; flock 9; echo x >>f; echo y >&9; cat f",
+	"two appending redirects":  "sh -c 'echo a; echo b >&2; echo c' >>f 2>>f",
+	"append to /dev/stderr":    "(echo one; echo two >>/dev/stderr; echo three | tee -a /dev/stderr) >>f 2>&1",
+	"/dev/fd without a name":   "exec 3<f; rm f; cat /dev/fd/3",
+	"/dev/fd for writing":      "exec 3<>f; cat /dev/fd/3",
 }
 
 func TestScriptGetsTheResultOfALocalDisk(t *testing.T) {

@@ -250,9 +250,13 @@ func (c *openCall) openExisting(location model.Location) error {
 		return err
 	}
 	stat := opened.GetStat()
-	added := &view{handle: numberHandle(file.views, c.client.makeHandle(location, &stat)), file: opened}
+	added := &view{handle: c.client.makeHandle(location, &stat), file: opened}
 	added.usage.lacksCreate = c.lacksCreate() && !c.isReclaim
 	added.usage.mayBeRewrite = added.usage.lacksCreate && c.mode == writeMode && stat.Size == 0
+	if added.usage.mayBeRewrite || c.truncates() && entry.Stat.Size == 0 {
+		added.handle.viewNumber = emptyRewriteFlag
+	}
+	added.handle = numberHandle(file.views, added.handle)
 	return c.finishOpen(file, added, opened, c.truncates())
 }
 

@@ -135,10 +135,18 @@ func (c *openCall) continueView(t *takeover, v *view) error {
 	}
 	v.file = opened
 	v.usage.hasAppended = c.mode == writeMode && stat.Revision > v.handle.revision
+	v.usage.mayBeRewrite = v.mayBeEmptyRewrite(c.mode)
 	if c.mode.hasWrite() && !v.isUnverified.Load() { // The shard soon forgets the result of the save.
 		_ = c.client.storePublication(v) // Without a record a takeover is still safe.
 	}
 	return nil
+}
+
+// mayBeEmptyRewrite describes a view without a draft that is reclaimed with mode.
+func (v *view) mayBeEmptyRewrite(mode openMode) bool {
+	stat := v.file.GetStat()
+	return mode == writeMode && v.handle.viewNumber&emptyRewriteFlag != 0 && stat.Size == 0 &&
+		stat.Revision == v.handle.revision
 }
 
 // hasOnlyLockedEdits describes the revisions of stat after revision. Appends count as such edits.
@@ -218,6 +226,7 @@ func (c *compound) reclaimLock(l *lockState, lock model.Lock) error {
 		t.recordRefusal(v.handle.inode)
 		return errReclaimBad
 	}
+	v.resetWriters()
 	if v.hasOnlyLockedEdits { // Nobody else has changed the bytes that the lock covers.
 		v.isUnverified.Store(false)
 	}

@@ -23,6 +23,8 @@ const (
 	maxAttemptKindCount = 16
 	// unusedViewFlag marks the view numbers of those handles. The others are small, and reused so that caches stay valid.
 	unusedViewFlag = 1 << 31
+	// emptyRewriteFlag marks the view number of a rewrite of an empty file, which has no draft for a takeover to find.
+	emptyRewriteFlag = 1 << 30
 	// unusedViewCount bounds them for one revision, since a client keeps an inode for each in one hash chain.
 	unusedViewCount = 256
 	// writerDelay covers an OPEN by name that another process has sent before the last attempt.
@@ -82,8 +84,8 @@ func (c *openCall) classifyAttempt() error {
 	case history.retryTime == 0:
 		r.attempts[attempt] = attemptHistory{history.refusalCount, clock.Now() + minRetryDelay}
 	case clock.Now() >= history.retryTime:
-		delete(r.attempts, attempt)
-		c.isReopen, r.awaitedOpenCount = true, max(r.awaitedOpenCount-history.refusalCount, 0)
+		// The refusals have made the host forget the name, so all its attempts are such opens until it asks for that.
+		c.isReopen, r.awaitedOpenCount = true, 0
 		return nil
 	}
 	return errDelay

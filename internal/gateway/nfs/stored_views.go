@@ -227,5 +227,6 @@ func (c *openCall) restoreStoredView(stored *protocol.StoredView, v *view) (err 
 	defer restored.Close()
 	v.usage.hasAppended = c.mode == writeMode && stored.Snapshot.Stat.Revision > v.handle.revision
 	v.file, err = restored.Reopen(c.user.getCaller(), c.makeOpenOptions())
+	v.usage.mayBeRewrite = err == nil && v.mayBeEmptyRewrite(c.mode)
 	return err
 }

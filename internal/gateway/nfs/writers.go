@@ -68,6 +68,8 @@ func (c *compound) recordOverwrite(v *view, editor *openState) {
 		return
 	}
 	mayHaveOtherAuthor := editor.writers.unprovenCount > 1 || editor.writers.isOvertaken
+	// The writers of a file that has no revision yet count as appenders, like those of an empty one.
+	mayHaveOtherAuthor = mayHaveOtherAuthor && v.file.GetStat().Revision > 0
 	if mayHaveOtherAuthor && !editor.hasReadWriteOpen && !c.client.hasLockOf(editor.uid) {
 		v.draft.isMixed = true
 	}
