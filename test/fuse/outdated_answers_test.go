@@ -76,7 +76,7 @@ require_equal(read_file(remote + "table"), b"old")
 os.close(descriptor)
 saved_time = os.stat(remote + "table").st_mtime_ns
 assert saved_time // 10**9 > shown_time // 10**9, (shown_time, saved_time)
-assert saved_time >= backup_time - 10**8, (backup_time, saved_time)`)
+assert saved_time >= backup_time, (backup_time, saved_time)`)
 }
 
 func TestPositionAfterAnAppendUnderALockFileIsTheEndOfTheRecord(t *testing.T) {

@@ -143,6 +143,7 @@ func (s *Session) collectProgress(
 			continue
 		}
 		if h.AdvanceModifyTime(now) {
+			h.authors.hasProgress = true
 			h.notifyChange()
 		} else {
 			progress.ModifyTime = protocol.NoModifyTime
@@ -160,7 +161,7 @@ const maxUnpublishedAge = 100 * time.Millisecond
 // change of another host.
 func (h *openHandle) renewModifyTime() {
 	now := getWallTime()
-	isOld := now-h.getStat().Attributes.ModifyTime > int64(maxUnpublishedAge)
+	isOld := h.authors.hasProgress || now-h.getStat().Attributes.ModifyTime > int64(maxUnpublishedAge)
 	if isOld && h.State() == handle.Dirty && h.IsIncomplete() && !h.session.config.KeepsViews &&
 		h.AdvanceModifyTime(now) {
 		h.notifyChange()

@@ -62,6 +62,8 @@ type authors struct {
 	mayBeMissed bool
 	// informedTask has been told that the changes could not be saved, or is 0.
 	informedTask TaskID
+	// hasProgress means that a report of progress has advanced the mtime.
+	hasProgress bool
 	// releasedGuards are the guards that the changes had at an unlock after the last of them.
 	releasedGuards []model.InodeID
 }
