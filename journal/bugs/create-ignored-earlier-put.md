@@ -12,6 +12,7 @@
   If the HEAD finds an unknown delete marker, the call also waits for the key's running import, which can still commit the deleted PUT. That wait sends no request to the store.
 - **Remaining:** the store's times have whole seconds. A PUT that came up to 2 s before a temporary file's creation, and is not imported by then, still defeats its rename. After a check has failed for 3 s, the call proceeds and an earlier change counts as a race.
   If the delete's event is lost, or follows a later save of the exported file, the file keeps its name.
+  A PUT and a delete have no effect within 2 s of a rename to a prefix with over 1,000 versions, or after a call that found the bucket unreachable.
   Until the event of a delete arrives, the kernel answers an exclusive create or a link with `EEXIST` from its lookup. A check there would add a HEAD to each attempt at a contended lock file, with the directory locked.
 
 | Option | Result |
@@ -36,5 +37,5 @@ They now overlap it, which was not measured there. A host's kernel locks the dir
 - **Price:** at load 1, 10% of the 30,800 actions a second add a HEAD, which computes to $106 a day. One pair of runs of `bench claims --load 0.01` had $1.12 more for HEADs.
   With all fixes of races, it left 6 retained copies in 1,067 saves instead of 5 in 1,007.
 - **Tests:** `TestCreateStartsFromAPutWhoseEventIsLate`, `TestRenameAndLinkStartFromADeleteWhoseEventIsLate`, `TestFileLosesOnlyToAPutAndDeleteThatFollowItsCreation`,
-  `TestCreateWaitsForTheRunningImportOfADeletedPut`, `TestKnownBugExclusiveCreateFailsUntilTheEventOfADelete`,
+  `TestCreateWaitsForTheRunningImportOfADeletedPut`, `TestFileWithAFailedCheckLosesToALaterPutAndDelete`, `TestKnownBugExclusiveCreateFailsUntilTheEventOfADelete`,
   `TestSequentialCallsGiveTheResultOfTheirOrderUnderLateEvents`, `TestRandomSchedulesWithChecksOfNamesKeepPromises`.

@@ -80,6 +80,23 @@ func TestKnownBugExclusiveCreateFailsUntilTheEventOfADelete(t *testing.T) {
 	f.WaitForTree(e2e.Tree{})
 }
 
+func TestFileWithAFailedCheckLosesToALaterPutAndDelete(t *testing.T) {
+	f := e2e.StartMinimalCluster(t)
+	runWithStalledFeed(f, func() {
+		stalledFeed := control.FeedFaults{Stalled: true}
+		failure := control.Rule{
+			Action: control.Fail, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "document",
+		}
+		f.SetStoreFaults(control.Faults{Feed: stalledFeed, Rules: []control.Rule{failure}})
+		file := f.Hosts[0].StartWrite("document", os.O_WRONLY|os.O_CREATE, "file")
+		f.SetStoreFaults(control.Faults{Feed: stalledFeed})
+		f.PutObject("document", "object")
+		f.DeleteObject("document")
+		require.NoError(t, file.Close())
+	})
+	f.WaitForTree(e2e.Tree{"document.conflict": "file"})
+}
+
 func TestFileLosesOnlyToAPutAndDeleteThatFollowItsCreation(t *testing.T) {
 	f := e2e.StartMinimalCluster(t)
 	runWithStalledFeed(f, func() {

@@ -18,6 +18,9 @@ import (
 // A create, a link and a rename start from the bucket's current state of their new key, with one request. So a change
 // that has returned earlier is no race, however late its event is. See journal/bugs/create-ignored-earlier-put.md.
 
+// maxTargetVersionCount is the length of the one page of versions that the rename of a directory lists.
+const maxTargetVersionCount = 1000
+
 // Target is a name that a call is about to give to a file or a directory.
 type Target struct {
 	Location model.Location
@@ -78,6 +81,7 @@ func (e *Engine) readTargetState(
 }
 
 // CheckTarget imports the changes of the key of target that precede the call. It returns nil if that name has no key.
+// If a request fails, the error comes with a check that counts each change since the current second as a race.
 func (e *Engine) CheckTarget(ctx context.Context, target Target) (*namespace.TargetCheck, error) {
 	var err error
 	directory := target.Directory
@@ -91,6 +95,17 @@ func (e *Engine) CheckTarget(ctx context.Context, target Target) (*namespace.Tar
 	if len(key) > directory.KeyLimit || IsReserved(key) || !keymap.IsCanonical(target.Location.Name) {
 		return nil, nil
 	}
+	minTime := e.Store.GetTime().Truncate(namespace.WriteTimeResolution).UnixNano()
+	check, err := e.checkTargetKey(ctx, target, directory, key)
+	if err != nil {
+		check = &namespace.TargetCheck{KeyHash: xxhash.Sum64String(key), MinTime: minTime}
+	}
+	return check, err
+}
+
+func (e *Engine) checkTargetKey(
+	ctx context.Context, target Target, directory *namespace.Directory, key string,
+) (*namespace.TargetCheck, error) {
 	state, err := e.readTargetState(ctx, target, directory, key)
 	newest, source := state.newest, state.source
 	switch {
@@ -144,7 +159,7 @@ func (e *Engine) precedesChange(object *bucket.Object, file *model.Stat) bool {
 
 // checkTargetPrefix returns the check for the keys that the rename of a directory creates below prefix.
 func (e *Engine) checkTargetPrefix(ctx context.Context, prefix string) (*namespace.TargetCheck, error) {
-	page, err := e.Store.ListVersions(ctx, bucket.VersionsRequest{Prefix: prefix, Limit: probeKeyCount})
+	page, err := e.Store.ListVersions(ctx, bucket.VersionsRequest{Prefix: prefix, Limit: maxTargetVersionCount})
 	if err != nil {
 		return nil, err
 	}
