@@ -11,6 +11,9 @@
 | `link` had no check. | It has that of a rename. |
 
 - **Rejected:** to import any other version before the rename. A PUT against a rename away from its key must stay at that key.
-- **Cost:** one listing for a key that has changed. A delete of the old key up to 2 s after the rename makes such a recent entry a needless conflict copy.
+- **Cost:** one listing for a key that has changed. A delete of the old key up to 2 s after the rename makes an entry that was imported during the rename a needless conflict copy.
+- **A regression of that fix,** found by `TestRenameAccountsForEveryWrite`: it also hit entries that were seconds older than the rename, in 4 of 36 runs on a busy machine. The file kept its bytes and lost its name.
+  A directory with an unverified file is now checked as a large one is. Its rename waits up to 1 s for a whole second of the store's clock, which orders each delete exactly, and records no later bound.
+  62 further runs passed. The test is `TestUnusedKeyThatIsDeletedJustAfterTheRenameOfItsDirectoryKeepsItsNewName`.
 - **Tests:** `TestRenameDoesNotRestoreDeletedObjectWhoseKeyWasWrittenAgain`, `TestRenameDuringExportDoesNotRestoreDeletedObject`, `TestRenameAndLinkStartFromADeleteWhoseEventIsLate`,
   `TestSequentialCallsGiveTheResultOfTheirOrderUnderLateEvents`. The simulated renames had no checks at all, which is why the explorer had missed these.

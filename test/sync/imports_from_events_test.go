@@ -107,6 +107,17 @@ func TestUnusedKeyKeepsItsPermissionsWhenItsDirectoryMoves(t *testing.T) {
 	f.RequirePermissions(map[string]string{"moved/doc": "1001:1001 600"})
 }
 
+func TestUnusedKeyThatIsDeletedJustAfterTheRenameOfItsDirectoryKeepsItsNewName(t *testing.T) {
+	f := e2e.StartClusterWithoutEagerImports(t, "755")
+	name := "doc" + createUnverifiedKeys(f, 1, func(suffix string) { f.PutObject("in/doc"+suffix, "body") })
+	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"HeadObject"}, KeySuffix: "in/" + name})
+	f.Hosts[0].RunScript("mv in moved")
+	f.DeleteObject("in/" + name)
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForObject("moved/"+name, "body")
+	f.Hosts[0].RequireContent("moved/"+name, "body")
+}
+
 func TestPermissionCheckReadsOnlyTheUnusedKeysThatReplacedAVersion(t *testing.T) {
 	const keyCount = 50
 	f := e2e.StartClusterWithoutEagerImports(t, "755")

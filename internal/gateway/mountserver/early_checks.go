@@ -59,7 +59,7 @@ func (c *call) checkEarly(ctx context.Context, request *protocol.EarlyCheckReque
 	case err != nil || found.Reply.Snapshot.Stat.Kind != model.KindFile:
 	case request.IsRename:
 		checkSource := func() {
-			uncheckedTime, finishCheck := c.Syncer.CheckRenameSource(ctx, location)
+			uncheckedTime, _, finishCheck := c.Syncer.CheckRenameSource(ctx, location)
 			finishCheck(ctx, false) // It has work only if a directory has just taken the name.
 			check.isChecked = uncheckedTime == 0 && ctx.Err() == nil
 		}

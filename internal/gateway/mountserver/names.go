@@ -67,7 +67,7 @@ func (c *call) linkFile(ctx context.Context, request *protocol.LinkRequest) (*pr
 	command.TargetCheck = c.checkTargetDuring(ctx, engine.Target{Location: request.Location}, func() {
 		_, err := c.getDirectory(ctx, makeOrigin(c.identity), request.File.Location.Directory)
 		if err == nil { // Otherwise the mutation reports the refusal.
-			_, finishCheck := c.Syncer.CheckRenameSource(ctx, request.File.Location)
+			_, _, finishCheck := c.Syncer.CheckRenameSource(ctx, request.File.Location)
 			finishCheck(ctx, false)
 		}
 	})

@@ -254,8 +254,8 @@ func (*fakeSyncer) CheckTarget(context.Context, engine.Target) *namespace.Target
 
 func (*fakeSyncer) GetStoreTime() time.Time { return time.Now() }
 
-func (*fakeSyncer) CheckRenameSource(context.Context, model.Location) (int64, func(context.Context, bool)) {
-	return 0, func(context.Context, bool) {}
+func (*fakeSyncer) CheckRenameSource(context.Context, model.Location) (int64, bool, func(context.Context, bool)) {
+	return 0, false, func(context.Context, bool) {}
 }
 
 func TestPageOfOneNameCoversAndChecksOnlyThatName(t *testing.T) {

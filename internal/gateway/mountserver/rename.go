@@ -23,18 +23,20 @@ func (c *call) renameEntry(ctx context.Context, request *protocol.RenameRequest)
 		}
 	}
 	command := &namespace.RenameCommand{Request: *request}
-	finishCheck := func(context.Context, bool) {}
+	finishCheck, isExactlyTimed := func(context.Context, bool) {}, false
 	_, err := c.getDirectory(ctx, makeOrigin(c.identity), request.Source.Directory) // The mutation reports a refusal.
 	command.TargetCheck = c.awaitEarlyTargetCheck(ctx, request)
 	if err == nil && command.TargetCheck == nil {
 		target := engine.Target{Location: request.Target, Source: &request.Source, MayReplace: !request.NoReplace}
 		command.TargetCheck = c.checkTargetDuring(ctx, target, func() {
 			if !c.awaitEarlyCheck(ctx, request.CheckID, request.Source, true) {
-				command.UncheckedTime, finishCheck = c.Syncer.CheckRenameSource(ctx, request.Source)
+				command.UncheckedTime, isExactlyTimed, finishCheck = c.Syncer.CheckRenameSource(ctx, request.Source)
 			}
 		})
 	}
-	command.RenameTime = engine.GetFutureWriteTime(c.Syncer.GetStoreTime())
+	if !isExactlyTimed { // This bound also takes a delete shortly after the rename for an earlier one.
+		command.RenameTime = engine.GetFutureWriteTime(c.Syncer.GetStoreTime())
+	}
 	reply, err := c.runMutation(ctx, &mutation{
 		operation: namespace.Rename.ID, command: command,
 		names: []model.Location{request.Source, request.Target}, mayRetain: !request.NoReplace,

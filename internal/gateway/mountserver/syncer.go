@@ -34,10 +34,10 @@ type Syncer interface {
 	VerifyEntries(ctx context.Context, first model.Location, limit int) error
 	// CheckRenameSource imports the deletes of the objects that a rename of location would move, as far as it can in
 	// bounded time. It returns the namespace.RenameCommand.UncheckedTime. finishCheck follows a rename whose outcome is
-	// known.
+	// known. isExactlyTimed means that the move of a directory checks each key against the exact time of the rename.
 	CheckRenameSource(
 		ctx context.Context, location model.Location,
-	) (uncheckedTime int64, finishCheck func(ctx context.Context, isRenamed bool))
+	) (uncheckedTime int64, isExactlyTimed bool, finishCheck func(ctx context.Context, isRenamed bool))
 	// CheckTarget imports the changes of the key of target that precede the call. After a failure
 	// it returns nil, and such a change leaves a conflict copy.
 	CheckTarget(ctx context.Context, target engine.Target) *namespace.TargetCheck

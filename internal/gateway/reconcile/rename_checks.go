@@ -26,7 +26,7 @@ const (
 // CheckRenameSource implements mountserver.Syncer.
 func (s *Service) CheckRenameSource(
 	ctx context.Context, location model.Location,
-) (uncheckedTime int64, finishCheck func(ctx context.Context, isRenamed bool)) {
+) (uncheckedTime int64, isExactlyTimed bool, finishCheck func(ctx context.Context, isRenamed bool)) {
 	// Without a recent response, the estimate of the store's clock can be early by its resolution.
 	earliestTime := s.engine.Store.GetTime().Add(namespace.WriteTimeResolution)
 	checkCtx, cancel := context.WithTimeout(ctx, renameCheckTimeout)
@@ -38,12 +38,12 @@ func (s *Service) CheckRenameSource(
 		finishCheck = func(ctx context.Context, isRenamed bool) { _ = s.finishRenameCheck(ctx, check, isRenamed) }
 	}
 	if engine.IgnoreStale(err) == nil {
-		return 0, finishCheck
+		return 0, check == nil, finishCheck
 	}
 	slog.Debug("the move of a renamed entry will repeat the failed check for deletes",
 		"name", location.Name, "error", err)
 	renameTime, _ := s.engine.AwaitRenameTime(ctx, earliestTime) // The mutation reports the end of ctx.
-	return renameTime, finishCheck
+	return renameTime, true, finishCheck
 }
 
 // finishRenameCheck deletes check, after running it if needsRun is set. After a failure it stays stored.

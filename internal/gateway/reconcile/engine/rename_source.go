@@ -24,7 +24,8 @@ const deferredCheckTimeout = 10 * time.Second
 
 // ImportDeletesOfSource imports the deletes of the file at location, or of the files below that directory, with one
 // request. After a rename their events would find no entry, and the move would restore the objects. A directory with
-// more than one page of keys is checked during its move, since its rename must take constant time.
+// more than one page of keys is checked during its move, since its rename must take constant time. So is one with an
+// unverified file, whose move checks its key in any case, and needs the exact time of the rename for that.
 // For any other directory it returns the argument of DropLateImports.
 func (e *Engine) ImportDeletesOfSource(ctx context.Context, location model.Location) (*bucketsync.RenameCheck, error) {
 	entry, err := e.GetSummary(ctx, location)
@@ -90,6 +91,7 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*b
 	check := &bucketsync.RenameCheck{ID: max(e.GenerateNonce(), 1), Directory: root, Prefix: directory.Prefix}
 	unvisitedKeys := maps.Clone(etagByKey)
 	var replaced []*model.ObjectRef
+	isDeferred := false
 	for ids, index := []model.InodeID{root}, 0; index < len(ids); index++ {
 		summaries, err := bucketsync.ListSummaries.Call(ctx, e.Caller, ids[index].Home(), &bucketsync.SummaryQuery{
 			Directory: ids[index], Limit: maxRenameCheckCount,
@@ -98,6 +100,7 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*b
 			return nil, err
 		}
 		for _, entry := range summaries.Entries {
+			isDeferred = isDeferred || IsUnverified(&entry)
 			if entry.Stat.Kind != model.KindDirectory {
 				check.VisitedInodes = append(check.VisitedInodes, entry.Stat.Inode)
 			}
@@ -111,14 +114,16 @@ func (e *Engine) importDeletesBelow(ctx context.Context, root model.InodeID) (*b
 			}
 		}
 		if max(len(ids), len(summaries.Entries), len(replaced), len(check.VisitedInodes)/2) >= maxRenameCheckCount {
-			if err := e.deferDeleteCheck(ctx, directory); err != nil {
-				return nil, err
-			}
-			check = nil
+			isDeferred = true
 			break
 		}
 	}
-	if check != nil {
+	if isDeferred {
+		if err := e.deferDeleteCheck(ctx, directory); err != nil {
+			return nil, err
+		}
+		check = nil
+	} else {
 		slices.Sort(check.VisitedInodes)
 		for key := range unvisitedKeys {
 			check.ListedKeyHashes = append(check.ListedKeyHashes, xxhash.Sum64String(key))

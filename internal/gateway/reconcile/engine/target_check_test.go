@@ -29,8 +29,10 @@ func (m mount) renameEntry(request protocol.RenameRequest) (*protocol.FileReply,
 		return runMutation(m, namespace.Rename, command)
 	}
 	command.TargetCheck = m.checkTarget(engine.Target{Location: request.Target, Source: &request.Source, MayReplace: true})
-	command.RenameTime = engine.GetFutureWriteTime(m.bucket.GetTime())
 	check, err := m.engine.ImportDeletesOfSource(background, request.Source)
+	if check != nil && err == nil {
+		command.RenameTime = engine.GetFutureWriteTime(m.bucket.GetTime())
+	}
 	if err != nil { // AwaitRenameTime
 		m.advanceClock()
 		command.UncheckedTime = m.bucket.GetTime().Truncate(time.Second).UnixNano()

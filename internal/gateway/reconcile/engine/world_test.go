@@ -258,11 +258,16 @@ func (w *world) Resolve(_ context.Context, prefix string) (directory model.Inode
 // Now implements engine.Clock.
 func (w *world) Now() time.Duration { return w.now }
 
-// Sleep implements engine.Clock. It takes time only with hasPermissions, whose procedures poll until a deadline.
+// Sleep implements engine.Clock. It takes time only with hasPermissions, whose procedures poll until a deadline,
+// and with checksNames, whose renames wait for a whole second.
 func (w *world) Sleep(_ context.Context, duration time.Duration) error {
 	if w.hasPermissions {
 		w.now += 10 * duration
 		w.simulator.Time += int64(10 * duration)
+	} else if w.checksNames {
+		w.now += duration
+		w.simulator.Time += int64(duration)
+		w.simulator.Uptime += int64(duration)
 	}
 	return nil
 }
