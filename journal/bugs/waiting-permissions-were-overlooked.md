@@ -1,6 +1,6 @@
 # Other code overlooked a change of permissions that waited for a save
 
-**Found by** an independent tester (a model), in five cases. Four were regressions of [the wait itself](waiting-permissions-were-dropped.md).
+**Found by** an independent tester (a model), in six cases. Five were regressions of [the wait itself](waiting-permissions-were-dropped.md).
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -8,6 +8,7 @@
 | After the kill of `cmd > f`, a `chown` waited for the whole lease, and nobody could read the file | Only a conflict copy ended the wait | A handle whose overwrite no save will end withdraws it. The entry keeps its id for a change that is still on its way |
 | `drain` succeeded, and a second site had the former owner | No tool knew of the wait | Another program's waiting change is listed with the drafts |
 | A mount of version 4 admitted the former owner | It skips the second set of permissions | Another program's change does not wait while such a mount is connected to the shard's leader |
+| A `chmod` waited a lease for a host that had been unmounted | Its closed connection counted as silent | A host without a lease has no overwrite |
 | `conflicts resolve`, and a PUT after an unlink, restored the former owner | They read the stored permissions | They read the shown ones |
 
 **Rejected:** a nil check alone in `recover`, which reverts the change. Exporting the new owner at once, which gives it the overwritten bytes at a second site.
@@ -18,4 +19,4 @@ Sending an old mount the intersection of both sets, which needs a change to ever
 **Limits:** a cluster that is lost during the wait, or transferred without a `drain`, loses the change. Beside a mount of version 4, a foreign widening exposes the overwritten bytes, as in that version.
 
 **Tests:** `TestRecoveryAppliesAChownThatWaitsForAnOverwrite`, `TestWithdrawnOverwriteKeepsNoChangeWaiting`, `TestChownOfAnotherProgramAppliesOnceABareTruncationIsKilled`,
-`TestSyncNamesAChownThatWaitsForAnOverwrite`, `TestResolutionKeepsAChownThatWaitsForAnOverwrite`. The case of the old mount needs the previous binary, and was run only by the tester's script.
+`TestWideningDoesNotWaitForAnUnmountedHost`, `TestSyncNamesAChownThatWaitsForAnOverwrite`, `TestResolutionKeepsAChownThatWaitsForAnOverwrite`. The case of the old mount needs the previous binary, and was run only by the tester's script.

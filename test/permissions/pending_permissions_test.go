@@ -197,3 +197,11 @@ writer.wait()`)
 	})
 	require.Equal(t, "1001", f.HeadObject("doc").Metadata["file-owner"])
 }
+
+func TestWideningDoesNotWaitForAnUnmountedHost(t *testing.T) {
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: []string{"--lease=5m"}})
+	f.Hosts[1].RunScript("umask 077; printf secret > doc")
+	f.Hosts[0].RunScript("exec 3<> doc")
+	f.Cluster.Hosts[0].Stop()
+	f.Hosts[1].RunScript("chmod 640 doc")
+}

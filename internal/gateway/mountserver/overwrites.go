@@ -9,6 +9,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/mountrpc"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
@@ -109,9 +111,17 @@ func (c *call) findForeignOverwrite(
 		case callErr == nil && reply.Overwrite != nil:
 			return reply.Overwrite, nil
 		case callErr == nil, status.Is(callErr, status.Unsupported): // The previous release cannot answer.
-		case writeTime != 0 && clock.Now()-writeTime < c.LeaseDuration:
+		case writeTime != 0 && clock.Now()-writeTime < c.LeaseDuration && !c.hasEndedLeases(ctx, conn):
 			err = status.Errorf(status.Unavailable, "a host that writes inode %d does not answer: %v", stat.Inode, callErr)
 		}
 	}
 	return nil, err
+}
+
+// hasEndedLeases reports whether the host of conn is known to have no lease left, and so no unsaved writes.
+func (c *call) hasEndedLeases(ctx context.Context, conn *rpc.Conn) (hasEnded bool) {
+	err := c.term.leader.Read(ctx, func(view *statemachine.View) {
+		hasEnded = !namespace.HasLeaseOfHost(view, conn.Identity().Name)
+	})
+	return err == nil && hasEnded
 }

@@ -55,3 +55,12 @@ func listConflicts(view *statemachine.View, after *model.Location) (*ConflictLis
 		})
 	return list, nil
 }
+
+// HasLeaseOfHost reports whether the shard has a lease of host that has not been retired.
+func HasLeaseOfHost(reader kv.Reader, host string) (hasLease bool) {
+	kv.ScanPrefix(reader, []byte{tableLease}, func(_, value []byte) bool {
+		hasLease = kv.DecodeRecord[LeaseRecord](value).Host == host
+		return !hasLease
+	})
+	return hasLease
+}
