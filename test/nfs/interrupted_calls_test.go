@@ -57,6 +57,18 @@ func TestRewriteOfAnEmptyFileStaysUnpublishedAcrossATakeover(t *testing.T) {
 	f.requireContent("report", "half")
 }
 
+func TestIdleLoggerPublishesAfterItsTruncationAndATakeover(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("log", "old,")
+	h := f.mountHost(0)
+	h.runSource(defineOpens + `
+		log = open_log("log")
+		run_shell("truncate -s 0 log")`)
+	h.SetTarget(f.cluster.Info.NFSAddresses[1])
+	h.runSource(`write_synced(log, b"a,")`)
+	f.requireContent("log", "a,")
+}
+
 func TestInterruptedLockPublishesNothing(t *testing.T) {
 	f := newFixture(t)
 	f.writeFile("report", "old")
