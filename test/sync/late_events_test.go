@@ -56,14 +56,15 @@ func TestCreateWaitsForTheRunningImportOfADeletedPut(t *testing.T) {
 	f.DeleteObject("document")
 	f.WaitForTree(e2e.Tree{})
 	f.WaitForMeasuredFeed()
-	f.ApplyToGateways(control.Rule{
-		Action: control.Delay, Delay: time.Second, Operations: []string{"ListObjectVersions"},
-	})
+	f.ApplyToGateways(control.Rule{Action: control.Hold, Operations: []string{"ListObjectVersions"}})
 	f.PutObject("document", "deleted")
 	f.WaitForHeldRequests(true)
 	f.DeleteObject("document")
-	f.Hosts[0].MustWriteFile("document", "file")
+	writeResult := make(chan error, 1)
+	go func() { writeResult <- f.Hosts[0].WriteFile("document", []byte("file")) }()
+	time.Sleep(time.Second / 2) // A create that starts after the release has the same result.
 	f.SetStoreFaults(control.Faults{})
+	require.NoError(t, <-writeResult)
 	f.WaitForQueuedEvents(0)
 	f.WaitForTree(e2e.Tree{"document": "file"})
 }
