@@ -51,6 +51,9 @@ func beginRename(txn *statemachine.Txn, command *RenameCommand) (*Result, error)
 		Command: *command, Entry: *entry, Locks: locks.CopyForRename(txn, entry.Stat.Inode, request.Target.Directory),
 		Ancestor: request.Target.Directory,
 	}
+	if txn.ClusterVersion < 5 { // An older replica drops both, and the rename can end after the finalization.
+		rename.Command.TargetCheck, rename.Command.RenameTime = nil, 0
+	}
 	rename.Entry.Predecessors = nil // They follow once the source entry is deleted.
 	stampReplayedDeparture(txn, rename)
 	rename.Entry.recordDeparture(txn, directory, command)
