@@ -7,3 +7,5 @@
 - **Rejected:** to trust events for only 30 s. Each backlog would then cost a HEAD for each key, in all directories, just when the gateways are overloaded. It also leaves strict mode open.
 - **Cost:** one HEAD for each new key of a directory that is listed in those modes.
 - **Test:** `TestLateEventAddsNoDeletedKeyToAComparedDirectory`.
+
+At first every new key of such a directory needed requests for a minute, also after `duplexfs sync`. Now only one that is older than the last comparison does, since no other can have been deleted before it.

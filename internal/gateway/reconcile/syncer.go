@@ -74,7 +74,7 @@ func (s *Service) ListDirectory(ctx context.Context, directory model.InodeID, re
 		return err
 	}
 	return s.refreshes.Do(ctx, directory, func() error {
-		s.engine.ComparedDirectories.AddDirectory(directory)
+		s.engine.ComparedDirectories.AddDirectory(directory, s.bucket.GetTime())
 		if err := s.engine.DropPrunedSubdirectories(ctx, directory); err != nil {
 			return err
 		}
@@ -110,7 +110,7 @@ func (s *Service) ListUntilEntry(ctx context.Context, directory model.InodeID) e
 
 func (s *Service) compareDirectory(ctx context.Context, directory model.InodeID, repair *engine.Repair) error {
 	if s.isFeedStaleFor(directory) {
-		s.engine.ComparedDirectories.AddDirectory(directory)
+		s.engine.ComparedDirectories.AddDirectory(directory, s.bucket.GetTime())
 	}
 	return s.recordCheck(model.Location{Directory: directory}, func() error {
 		record, err := s.engine.GetCurrentDirectory(ctx, directory)

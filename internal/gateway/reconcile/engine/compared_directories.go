@@ -17,19 +17,20 @@ const (
 )
 
 // ComparedDirectories has the directories whose listings rely on a comparison with the bucket: in strict mode, or while
-// the feed is stale. No key is imported into them from its event alone, since it can have been deleted before that
-// comparison.
+// the feed is stale. No key that is older than the last comparison is imported into them from its event alone, since it
+// can have been deleted before that comparison.
 type ComparedDirectories struct {
 	// A shard's mutex is held for reading from the selection of a batch of new keys to its commit.
-	mutexes     [64]sync.RWMutex
-	directories *otter.Cache[model.InodeID, struct{}]
+	mutexes [64]sync.RWMutex
+	// directories has an upper bound of the start of each last comparison, on the store's clock in Unix nanoseconds.
+	directories *otter.Cache[model.InodeID, int64]
 }
 
 // NewComparedDirectories returns an empty set.
 func NewComparedDirectories() *ComparedDirectories {
-	return &ComparedDirectories{directories: otter.Must(&otter.Options[model.InodeID, struct{}]{
+	return &ComparedDirectories{directories: otter.Must(&otter.Options[model.InodeID, int64]{
 		MaximumSize:      comparedDirectoryCapacity,
-		ExpiryCalculator: otter.ExpiryWriting[model.InodeID, struct{}](comparisonLifetime),
+		ExpiryCalculator: otter.ExpiryWriting[model.InodeID, int64](comparisonLifetime),
 	})}
 }
 
@@ -37,16 +38,17 @@ func (c *ComparedDirectories) getMutex(shard statemachine.ShardID) *sync.RWMutex
 	return &c.mutexes[int(shard)%len(c.mutexes)]
 }
 
-// AddDirectory precedes a comparison of directory. It waits for the batch that is being committed.
-func (c *ComparedDirectories) AddDirectory(directory model.InodeID) {
+// AddDirectory precedes a comparison of directory at storeTime. It waits for the batch that is being committed.
+func (c *ComparedDirectories) AddDirectory(directory model.InodeID, storeTime time.Time) {
 	mutex := c.getMutex(directory.Home())
 	mutex.Lock()
 	defer mutex.Unlock()
-	c.directories.Set(directory, struct{}{})
+	previousTime, _ := c.directories.GetIfPresent(directory)
+	c.directories.Set(directory, max(previousTime, storeTime.Add(storeTimeMargin).UnixNano()))
 }
 
-// excludeKeys removes those of keys, which are on shard, that are in a compared directory. The caller commits the
-// others and then calls finishCommit. c may be nil.
+// excludeKeys removes those of keys, which are on shard, that precede a comparison of their directory. The caller
+// commits the others and then calls finishCommit. c may be nil.
 func (c *ComparedDirectories) excludeKeys(shard statemachine.ShardID, keys *NewKeys) (finishCommit func()) {
 	if c == nil {
 		return func() {}
@@ -54,8 +56,9 @@ func (c *ComparedDirectories) excludeKeys(shard statemachine.ShardID, keys *NewK
 	mutex := c.getMutex(shard)
 	mutex.RLock()
 	keys.filterKeys(func(index int) bool {
-		_, isCompared := c.directories.GetIfPresent(keys.batch.Keys[index].Directory)
-		return !isCompared
+		key := &keys.batch.Keys[index]
+		comparisonTime, _ := c.directories.GetIfPresent(key.Directory)
+		return key.WriteTime > comparisonTime
 	})
 	return mutex.RUnlock
 }

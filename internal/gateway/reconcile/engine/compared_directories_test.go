@@ -15,7 +15,7 @@ func TestLateEventAddsNoDeletedKeyToAComparedDirectory(t *testing.T) {
 	w.runObjectOperation("PUT", "a", "a")
 	w.runObjectOperation("DELETE", "a", "a")
 	compared := engine.NewComparedDirectories()
-	compared.AddDirectory(model.RootDirectory)
+	compared.AddDirectory(model.RootDirectory, w.bucket.GetTime())
 	w.leaders[model.RootDirectory.Home()].engine.ComparedDirectories = compared
 	w.events = w.events[:1]
 	w.runUntilIdle()
