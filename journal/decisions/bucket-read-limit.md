@@ -47,4 +47,5 @@ measured alone on the real system. In the simulation of `read_limit_test.go`, 65
 
 ## Not covered
 
+A prefix that accepts nothing [needed a further rule](../bugs/throttled-prefix-occupied-all-workers.md).
 Two throttled prefixes below one top-level prefix slow everything below their common parent.

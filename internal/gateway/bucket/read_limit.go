@@ -3,6 +3,7 @@ package bucket
 import (
 	"container/list"
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"sync"
@@ -189,7 +190,11 @@ func isThrottling(err error) bool {
 	return isFailure && (failure.status.Code == status.Overloaded || failure.HTTPStatus == http.StatusServiceUnavailable)
 }
 
-// awaitPermit returns the argument of releasePermit. It fails only if ctx ends, and then uses no permit.
+// errScopeRefused frees a worker for other keys. At minReadRate, those of one scope would occupy its whole pool.
+var errScopeRefused = errors.New("the store throttles nearly all reads of this prefix")
+
+// awaitPermit returns the argument of releasePermit. It fails with errScopeRefused or if ctx ends, and then uses no
+// permit.
 func (l *readLimiter) awaitPermit(ctx context.Context, key string) (*readQueue, error) {
 	if !l.isRunning.Load() {
 		return nil, nil
@@ -205,6 +210,11 @@ func (l *readLimiter) awaitPermit(ctx context.Context, key string) (*readQueue, 
 	waiter := queue.waiters.PushBack(granted)
 	l.grantPermits()
 	isWaiting := queue.waiters.Len() > 0
+	if isWaiting && priority != PriorityLookup && l.acceptedRate < minReadRate {
+		queue.waiters.Remove(waiter)
+		l.mutex.Unlock()
+		return nil, errScopeRefused
+	}
 	l.mutex.Unlock()
 	if !isWaiting {
 		return queue, nil

@@ -179,3 +179,19 @@ func TestReadWaitsForAPermitAndABareStatus503CountsAsThrottling(t *testing.T) {
 	require.Zero(t, limiter.queues[PriorityLookup].waiters.Len())
 	require.Nil(t, client.store.getReadLimiter(client.newRequest(headObject, transferProbeKey)))
 }
+
+func TestImportDoesNotWaitForAPrefixThatAcceptsNoRead(t *testing.T) {
+	runReadSimulation(t, func(t *testing.T, s *readSimulation) {
+		measureRates(s.startReaders(100, PriorityLookup, "claims/east/", simulatedLatency, func() bool { return false }))
+		startTime, refusedCount := time.Now(), 0
+		for range 100 {
+			queue, err := s.limiter.awaitPermit(WithReadPriority(s.ctx, PrioritySync), "claims/east/1")
+			if s.limiter.releasePermit(queue); err != nil {
+				require.ErrorIs(t, err, errScopeRefused)
+				refusedCount++
+			}
+		}
+		require.Greater(t, refusedCount, 90)
+		require.Zero(t, time.Since(startTime))
+	})
+}
