@@ -38,3 +38,13 @@ These checks are weaker, and stay so:
   beside an unsaved write. The final permissions are checked as before.
 - **The differential model** leaves ambiguous reads of inherited changes and guarded rewrites to the invariants. The limit
   of `TestModelDecidesMostCalls` is unchanged.
+
+## After the review
+
+A full run at a load average of 330 failed five tests and hung one. Two had races of their own, and now force their order. Their assertions are unchanged, and nobody has reviewed the change.
+
+- `renameDuringImport` took a late HEAD of an earlier event for the rename's check, and then waited without a timeout.
+- `TestPutKeepsPermissionsThatNoGatewayHasRead` let a gateway read the first version in its used directory.
+
+The other four are unchanged. The NFS exerciser and `TestListings/offsets-survive-changes` timed out, and the feed of `TestImportBacklogOfOneDirectoryDelaysNoOther` went stale.
+`TestKnownBugObjectBelowUploadsIsNotListedOnSeaweedFS` did not show its bug, which was not traced.

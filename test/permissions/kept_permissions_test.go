@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
@@ -156,6 +157,8 @@ func TestPutKeepsPermissionsThatNoGatewayHasRead(t *testing.T) {
 	for _, directory := range directories {
 		if directory == "in-use" {
 			f.WaitForOutput(f.Hosts[0], "cat in-use/other", "body")
+			// A gateway that has read the first version keeps the file private if it imports the delete with the next PUT.
+			f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
 		}
 		f.PutObjectWithUserMetadata(directory+"/replaced", "first", private)
 		f.PutObjectWithUserMetadata(directory+"/replaced", "second", map[string]string{"file-group": "3000"})
@@ -166,6 +169,7 @@ func TestPutKeepsPermissionsThatNoGatewayHasRead(t *testing.T) {
 		}
 		f.PutObject(directory+"/replaced", "third")
 		f.PutObject(directory+"/deleted", "second")
+		f.SetStoreFaults(control.Faults{})
 		if directory == "listed-before" || directory == "listed-after" {
 			f.RunTool("sync", f.Directory+"/"+directory)
 		}

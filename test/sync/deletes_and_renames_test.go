@@ -133,11 +133,12 @@ func renameDuringImport(t *testing.T, failsCheck bool, afterRename func(*e2e.Fix
 	f.WaitForMeasuredFeed()
 	response, isAnswered, isChecked := httptest.NewRecorder(), make(chan struct{}), make(chan struct{})
 	var answerOnce sync.Once
-	var isFailing atomic.Bool
+	var isFailing, isRenaming atomic.Bool
 	finishCheck := sync.OnceFunc(func() { close(isChecked) })
 	defer finishCheck()
 	proxy.SetHandler(func(writer http.ResponseWriter, request *http.Request) {
-		if e2e.IsRequestTo(request, http.MethodHead, "job/erased") {
+		// An earlier HEAD of this key belongs to its own event.
+		if isRenaming.Load() && e2e.IsRequestTo(request, http.MethodHead, "job/erased") {
 			finishCheck()
 			time.Sleep(500 * time.Millisecond) // A slower import misses the rename, which is also correct.
 			isFailing.Store(failsCheck)
@@ -164,10 +165,15 @@ func renameDuringImport(t *testing.T, failsCheck bool, afterRename func(*e2e.Fix
 		}
 	})
 	f.PutObject("job/late", "late")
-	<-isAnswered
+	select {
+	case <-isAnswered:
+	case <-time.After(time.Minute):
+		t.Fatal("the import of job/late has sent no HEAD")
+	}
 	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
 	f.DeleteObject("job/late")
 	f.DeleteObject("job/erased")
+	isRenaming.Store(true)
 	require.NoError(t, f.Hosts[0].Rename("job", "done"))
 	finishCheck()
 	afterRename(f)
