@@ -48,3 +48,6 @@ A full run at a load average of 330 failed five tests and hung one. Two had race
 
 The other four are unchanged. The NFS exerciser and `TestListings/offsets-survive-changes` timed out, and the feed of `TestImportBacklogOfOneDirectoryDelaysNoOther` went stale.
 `TestKnownBugObjectBelowUploadsIsNotListedOnSeaweedFS` did not show its bug, which was not traced.
+
+Under `-race`, two tests of `membership/retry_budget_test.go` aborted inside ThreadSanitizer (`CHECK failed`, or SIGSEGV) in nearly all of 64 runs, with no report of a data race.
+They now run with GOMAXPROCS 1, and 98 of 98 runs passed. Their assertions are unchanged. The guess, not confirmed, is that the runtime fires expired timers of one `synctest` bubble on several threads with one race context.

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,7 +35,7 @@ func newLocalRouter(t *testing.T) *Router {
 }
 
 func TestRetriesDuringAnOutageHaveABudgetAndResumeAfterIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		const callCount, outageSeconds = 1000, 20
 		router, outageEnd := newLocalRouter(t), time.Now().Add(outageSeconds*time.Second)
 		var attemptCount atomic.Int64
@@ -58,7 +59,7 @@ func TestRetriesDuringAnOutageHaveABudgetAndResumeAfterIt(t *testing.T) {
 }
 
 func TestCallsThatKeepFailingStarveNoOtherRetry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		router, refusal := newLocalRouter(t), status.Errorf(status.Overloaded, "the queue is full")
 		for range 1000 {
 			go func() { _ = router.Route(t.Context(), 1, func(*rpc.Conn) error { return refusal }) }()
@@ -75,7 +76,7 @@ func TestCallsThatKeepFailingStarveNoOtherRetry(t *testing.T) {
 }
 
 func TestRequestThatStaysLateIsRepeatedWithBackoff(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		attemptCount := 0
@@ -87,4 +88,12 @@ func TestRequestThatStaysLateIsRepeatedWithBackoff(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Less(t, attemptCount, 60)
 	})
+}
+
+// runWithFakeClock runs test in a synctest bubble with GOMAXPROCS 1. With more processors, the race detector
+// of Go 1.26 aborts in these tests, in which many goroutines wait for timers of one bubble.
+func runWithFakeClock(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, test)
 }
