@@ -223,12 +223,16 @@ func (a *applier) applyEntry(task *applyTask, txn kv.Txn, metadata *state.Metada
 	r := a.replica
 	machine := r.runtime.config.StateMachine
 	position := Position{r.group, task.term, task.index}
-	if writes, found := a.writeSets.takeWrites(position); found && task.proposals == nil {
+	writes, hasWrites := a.writeSets.takeWrites(position)
+	if hasWrites && task.proposals == nil && r.runtime.config.WriteCheck == NoComparison {
 		state.ApplyWrites(txn, writes, task.commands)
 		writeSetCount.Inc()
 	} else if task.proposals == nil {
 		for command := range splitCommands(task.commands) {
 			a.results = append(a.results, machine.Apply(txn, position, command))
+		}
+		if hasWrites {
+			r.runtime.config.WriteCheck.checkWrites(txn, position, task.commands, writes)
 		}
 	}
 	for _, proposal := range task.proposals {

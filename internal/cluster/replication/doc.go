@@ -87,6 +87,9 @@
 //
 //	go test ./internal/cluster/replication -run RandomFaults -first-seed 100 -seed-count 200
 //
+// With DUPLEXFS_CHECK_WRITES=exact in its environment, a follower runs every command and logs each write that differs
+// from the leader's. The value upgrade tolerates the encodings of two cluster versions.
+//
 // With --fault-injection a real node holds unsynced writes in its own memory, so SIGKILL loses them. It also follows
 // faults.json in its data directory, such as {"full": true} or {"delay_ns": 500000000}.
 package replication

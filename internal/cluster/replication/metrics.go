@@ -10,6 +10,8 @@ var (
 	entryCount    = newCounter("entries_total", "Log entries that carried those commands.")
 	writeSetCount = newCounter("write_sets_applied_total",
 		"Entries that this node applied by copying the writes of their leader.")
+	checkedEntryCount = newCounter("write_sets_checked_total",
+		"Entries whose writes this node compared with those of their leader, which only tests request.")
 	frameCount      = newCounter("frames_sent_total", "Frames sent to other nodes.")
 	electionCount   = newCounter("elections_won_total", "Terms in which this node became a leader.")
 	campaignCount   = newCounter("campaigns_total", "Attempts of this node to replace a leader that was silent.")

@@ -72,6 +72,9 @@ type Config struct {
 	IsShortOfCPU func() bool
 	// FindSuccessor, if set, returns the node that campaigns first when the leader of group fails, or 0.
 	FindSuccessor func(group GroupID) NodeID
+	// WriteCheck, if set, makes a follower run every command and compare its writes with those of the leader. It is off
+	// by default because copying the writes costs far less CPU. See journal/decisions/replica-comparison.md.
+	WriteCheck Comparison
 
 	// Tests lower segmentBytes to force log truncation.
 	segmentBytes int

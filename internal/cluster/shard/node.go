@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -121,6 +122,9 @@ func NewNode(ctx context.Context, config Config) (*Node, error) {
 		fetchReportMethod.ID, checkHealthMethod.ID, announceAddressMethod.ID, listSurvivorsMethod.ID)
 	n.debugMux = debugserver.NewHandler(n.Mux(), config.FaultInjection)
 	n.debugMux.HandleFunc("GET /readyz", n.serveReadiness)
+	if config.FaultInjection {
+		n.debugMux.Handle("PUT "+ReplicaDumpPath, debugserver.RequireLoopback(n.serveReplicaDump))
+	}
 	return n, nil
 }
 
@@ -269,6 +273,7 @@ func (n *Node) Run(ctx context.Context) error {
 		LaterVoters:  n.laterVoters,
 		PollOldReads: n.fs.PollOldReads,
 		IsShortOfCPU: n.config.IsShortOfCPU,
+		WriteCheck:   replication.Comparison(os.Getenv(replication.WriteCheckVariable)),
 		FindSuccessor: func(group replication.GroupID) membership.NodeID {
 			return placement.FindSuccessor(n.router.Topology(), group)
 		},

@@ -11,6 +11,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 	"duplexfs.dev/duplexfs/internal/platform/version"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
@@ -22,6 +23,9 @@ const (
 	commandHeaderBytes = 21
 	commandTimeOffset  = 5
 )
+
+// DefectMessage is logged for each element of statemachine.Txn.Defects.
+const DefectMessage = "a command was rejected because of a bug"
 
 var defectCount = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "duplexfs_command_defects_total",
@@ -54,8 +58,7 @@ func (m *stateMachine) Apply(state kv.Txn, position replication.Position, comman
 	result := m.runEncodedCommand(state, position, command)
 	for _, defect := range result.txn.Defects {
 		defectCount.Inc()
-		slog.Error("a command was rejected because of a bug", "shard", position.Group, "index", position.Index,
-			"error", defect)
+		slog.Error(DefectMessage, "shard", position.Group, "index", position.Index, "error", defect)
 	}
 	return result
 }
@@ -74,6 +77,9 @@ func (m *stateMachine) runEncodedCommand(state kv.Txn, position replication.Posi
 		Uptime:         int64(binary.BigEndian.Uint64(command[13:])),
 		ClusterVersion: int(command[0]),
 	})}
+	if failpoint.IsDisabled(failpoint.LogTime) {
+		result.txn.Time = time.Now().UnixNano()
+	}
 	leader := m.leaders[position.Group].Load()
 	if leader != nil {
 		result.txn.SetUsage(leader.usage)

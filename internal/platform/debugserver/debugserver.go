@@ -25,11 +25,11 @@ func NewHandler(mux *rpc.Mux, faultInjection bool) *http.ServeMux {
 	handler := http.NewServeMux()
 	handler.Handle("GET /metrics", promhttp.Handler())
 	handler.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	handler.Handle("/debug/pprof/", requireLoopback(pprof.Index))
-	handler.Handle("/debug/pprof/profile", requireLoopback(pprof.Profile))
-	handler.Handle("/debug/pprof/trace", requireLoopback(pprof.Trace))
+	handler.Handle("/debug/pprof/", RequireLoopback(pprof.Index))
+	handler.Handle("/debug/pprof/profile", RequireLoopback(pprof.Profile))
+	handler.Handle("/debug/pprof/trace", RequireLoopback(pprof.Trace))
 	if faultInjection {
-		handler.Handle("PUT "+partitionPath, requireLoopback(func(writer http.ResponseWriter, request *http.Request) {
+		handler.Handle("PUT "+partitionPath, RequireLoopback(func(writer http.ResponseWriter, request *http.Request) {
 			var partition rpc.Partition
 			if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, 1<<20)).Decode(&partition); err != nil {
 				http.Error(writer, err.Error(), http.StatusBadRequest)
@@ -41,7 +41,8 @@ func NewHandler(mux *rpc.Mux, faultInjection bool) *http.ServeMux {
 	return handler
 }
 
-func requireLoopback(serve http.HandlerFunc) http.HandlerFunc {
+// RequireLoopback refuses the clients of other machines.
+func RequireLoopback(serve http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if client, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !client.Addr().IsLoopback() {
 			http.Error(writer, "this path is served to loopback clients only", http.StatusForbidden)

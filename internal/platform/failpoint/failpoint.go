@@ -12,6 +12,8 @@ const (
 	Fsync             Mechanism = "fsync"
 	SnapshotReads     Mechanism = "snapshot-reads"
 	Audit             Mechanism = "audit"
+	// LogTime gives every replica the time of the proposer.
+	LogTime Mechanism = "log-time"
 )
 
 // Step names a point at which a test build kills itself, if DUPLEXFS_FAILPOINT has that name.

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
 )
@@ -45,6 +46,8 @@ type Config struct {
 	Transfer Transfer
 	// FaultInjection enables disk and network faults, and makes Process.Kill lose unsynced writes.
 	FaultInjection bool
+	// WriteCheck is the replication.Config.WriteCheck of each gateway but the second, which copies writes as usual.
+	WriteCheck replication.Comparison
 	// Profiling gives each mount a DebugAddress that serves pprof.
 	Profiling bool
 	// NFSExport, unless empty, is the --nfs-export of each gateway. Info.NFSAddresses then lists them.

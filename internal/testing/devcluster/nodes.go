@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 )
@@ -140,6 +141,9 @@ func (c *Cluster) defineGateways() (err error) {
 			credentials = credentials.Derive(gateway.Name)
 		}
 		gateway.AccessKey, gateway.environment = credentials.AccessKey, formatAWSEnvironment(c.Info.Region, credentials)
+		if c.Config.WriteCheck != replication.NoComparison && gateway.ID != 2 {
+			gateway.environment = append(gateway.environment, replication.WriteCheckVariable+"="+string(c.Config.WriteCheck))
+		}
 		if gateway.HTTPAddress, err = c.ReserveAddress(gateway.Name + "/http"); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/verify/check"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
@@ -124,10 +125,13 @@ func (r *Report) summarizeChecks(record *history.History) {
 
 var panicPattern = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
 
-func (r *Report) checkLogForPanic(logPath string) {
+func (r *Report) checkLog(logPath string) {
 	content, _ := os.ReadFile(logPath) // A process that never started has no log.
 	if line := panicPattern.Find(content); line != nil {
 		r.addViolation(check.Availability, fmt.Sprintf("%s contains %q", logPath, line))
+	}
+	if line := devcluster.FindStateMachineDefect(content); line != "" {
+		r.addViolation(check.ReplicaAgreement, fmt.Sprintf("%s contains %s", logPath, line))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/verify/check"
@@ -98,6 +99,10 @@ func (r *run) executeInDirectory(ctx context.Context) (err error) {
 	config := r.Cluster
 	config.Directory, config.FaultInjection = r.report.Directory, true
 	config.Env = append([]string{testbuild.ClockVariable + "=" + r.getClockDirectory()}, config.Env...)
+	config.WriteCheck = replication.ExactComparison
+	if r.UpgradeBinary != "" {
+		config.WriteCheck = replication.UpgradeComparison
+	}
 	if slices.Contains(r.Workloads, workload.NFSName) {
 		config.NFSExport = devcluster.LoopbackExport
 	}
@@ -113,7 +118,7 @@ func (r *run) executeInDirectory(ctx context.Context) (err error) {
 	r.cluster.WaitForBucketProbes(ctx)
 	err = errors.Join(r.checkCluster(ctx, &r.cluster.Info), r.cluster.Stop())
 	for _, process := range r.cluster.ListProcesses() {
-		r.report.checkLogForPanic(process.LogPath)
+		r.report.checkLog(process.LogPath)
 		if process.DataDirectory != "" {
 			err = errors.Join(err, process.WipeDisk()) // A campaign of failed runs must not fill the disk.
 		}
@@ -152,6 +157,7 @@ func (r *run) checkCluster(ctx context.Context, info *devcluster.Info) error {
 		return err
 	}
 	r.report.summarizeChecks(record)
+	r.compareReplicas(ctx)
 	if r.report.IsSuccessful() {
 		return nil
 	}

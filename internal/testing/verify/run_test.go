@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/platform/failpoint"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
@@ -56,6 +57,7 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 			report := Run(t.Context(), newTestConfig(t, uint64(index+1), patterns))
 			requireSuccess(t, report)
 			require.NotEmpty(t, report.Faults)
+			require.Positive(t, report.CheckCounts[check.ReplicaAgreement])
 		})
 	}
 }
@@ -172,4 +174,14 @@ func TestBuildWithoutSafetyMechanismIsCaught(t *testing.T) {
 			t.Fatalf("%d seeds found no violation of %s", maximumSeeds, test.expected)
 		})
 	}
+}
+
+func TestReplicasThatUseTheirOwnClocksAreCaught(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig(t, 1, "none")
+	config.Workloads, config.Duration = []string{"register"}, time.Second
+	config.Cluster.Env = []string{"DUPLEXFS_FAILPOINT=" + string(failpoint.LogTime)}
+	report := Run(t.Context(), config)
+	require.Contains(t, report.allViolations.String(), "differ at index", formatReport(report))
+	require.Contains(t, report.allViolations.String(), replication.DivergenceMessage, formatReport(report))
 }

@@ -47,6 +47,19 @@ func (p *Partition) NewSnapshot() (*Snapshot, error) {
 // Close releases the snapshot.
 func (s *Snapshot) Close() error { return s.iterator.Close() }
 
+// ReadRows returns all data in memory.
+func (s *Snapshot) ReadRows() (map[string][]byte, error) {
+	rows := map[string][]byte{}
+	for s.iterator.First(); s.iterator.Valid(); s.iterator.Next() {
+		value, err := s.iterator.ValueAndErr()
+		if err != nil {
+			return nil, err
+		}
+		rows[string(s.iterator.Key()[keyPrefixBytes:])] = slices.Clone(value)
+	}
+	return rows, s.iterator.Error()
+}
+
 // Stream writes the data, for Store.StageSnapshot, in constant memory.
 func (s *Snapshot) Stream(destination io.Writer) error {
 	writer := bufio.NewWriterSize(destination, streamBytes)

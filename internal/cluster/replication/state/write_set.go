@@ -90,8 +90,19 @@ func AppendWrites(encoded []byte, txn kv.Txn, entry []byte) []byte {
 // ApplyWrites repeats the update that AppendWrites has encoded for entry, on a partition whose content equals
 // that of the other one before it. encoded must not change until the update has returned.
 func ApplyWrites(txn kv.Txn, encoded, entry []byte) {
+	decodeWrites(encoded, entry, txn.(*transaction).addCopiedWrite)
+}
+
+// DecodeWrites returns the value of each key that a write set for entry changes, or nil for a deleted key.
+func DecodeWrites(encoded, entry []byte) map[string][]byte {
+	valueByKey := map[string][]byte{}
+	decodeWrites(encoded, entry, func(key, value []byte, _ presence) { valueByKey[string(key)] = value })
+	return valueByKey
+}
+
+func decodeWrites(encoded, entry []byte, addWrite func(key, value []byte, below presence)) {
 	readUint32 := func(offset int) uint32 { return binary.LittleEndian.Uint32(encoded[offset:]) }
-	for t := txn.(*transaction); len(encoded) > 0; {
+	for len(encoded) > 0 {
 		keyEnd := writeHeaderBytes + readUint32(0)
 		literalEnd := keyEnd + readUint32(4)
 		flags := presence(encoded[writeHeaderBytes-1])
@@ -107,6 +118,6 @@ func ApplyWrites(txn kv.Txn, encoded, entry []byte) {
 		} else if len(literal) > 0 {
 			value = literal
 		}
-		t.addCopiedWrite(key, value, flags&^flagHasSpan)
+		addWrite(key, value, flags&^flagHasSpan)
 	}
 }

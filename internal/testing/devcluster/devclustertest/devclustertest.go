@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/verify/testbuild"
 )
@@ -94,6 +95,7 @@ func Start(t testing.TB, config devcluster.Config) *devcluster.Cluster {
 	cluster, err := devcluster.Start(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(func() {
+		checkReplicaLogs(t, cluster)
 		if t.Failed() {
 			for _, process := range cluster.ListProcesses() {
 				t.Logf("log of %s:\n%s", process.Name, process.ReadLogTail(failureLogLines))
@@ -103,4 +105,18 @@ func Start(t testing.TB, config devcluster.Config) *devcluster.Cluster {
 	})
 	cluster.WaitForBucketProbes(t.Context())
 	return cluster
+}
+
+// checkReplicaLogs fails the test if its nodes have inherited replication.WriteCheckVariable, and one has diverged.
+func checkReplicaLogs(t testing.TB, cluster *devcluster.Cluster) {
+	if os.Getenv(replication.WriteCheckVariable) == "" {
+		return
+	}
+	for _, process := range cluster.ListProcesses() {
+		log, _ := os.ReadFile(process.LogPath) // A process that never started has no log.
+		line := devcluster.FindStateMachineDefect(log)
+		if line != "" {
+			t.Errorf("%s logged: %s", process.Name, line)
+		}
+	}
 }

@@ -28,11 +28,14 @@ const (
 	ConflictRule    Promise = "P6"
 	PartitionSafety Promise = "P7"
 	Availability    Promise = "availability"
+	// ReplicaAgreement is no promise to users, but a failover turns its violation into one of P1 or P4.
+	ReplicaAgreement Promise = "replicas"
 )
 
 // Promises lists every Promise.
 var Promises = []Promise{
 	Durability, Atomicity, Convergence, MonotonicReads, MutualExclusion, ConflictRule, PartitionSafety, Availability,
+	ReplicaAgreement,
 }
 
 // Violation is a broken promise with the shortest part of the history that shows it.
