@@ -23,9 +23,19 @@ const (
 type usedNames struct {
 	mutex  sync.Mutex
 	queued []model.Location
-	// unconfirmedCount includes the names of reports in flight.
-	unconfirmedCount int
+	// unconfirmed has the queued names and those of reports in flight, so that a shard that does not answer gets no
+	// further report for each use of a popular name.
+	unconfirmed map[model.Location]usedNameState
 }
+
+type usedNameState uint8
+
+const (
+	usedNameQueued usedNameState = iota + 1
+	usedNameSent
+	// usedNameReused is queued again after its report, whose check can be older than the last use.
+	usedNameReused
+)
 
 // recordUsedDirectories follows the lookups of directories that were the last name of a path. A lookup at a gateway
 // schedules no check of a directory that the host may cache, because most are only part of the path to a file.
@@ -42,20 +52,31 @@ func (c *Client) recordUsedName(location model.Location) bool {
 	n := &c.usedNames
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if count := len(n.queued); count > 0 && n.queued[count-1] == location {
-		return true
-	}
-	if n.unconfirmedCount == protocol.MaxUsedNameCount {
+	switch state := n.unconfirmed[location]; {
+	case state == usedNameSent:
+		n.unconfirmed[location] = usedNameReused
+	case state != 0:
+	case len(n.unconfirmed) == protocol.MaxUsedNameCount:
 		return false
+	default:
+		c.queueUsedName(location)
 	}
-	n.queued, n.unconfirmedCount = append(n.queued, location), n.unconfirmedCount+1
+	return true
+}
+
+// queueUsedName requires c.usedNames.mutex.
+func (c *Client) queueUsedName(location model.Location) {
+	n := &c.usedNames
+	if n.unconfirmed == nil {
+		n.unconfirmed = map[model.Location]usedNameState{}
+	}
+	n.queued, n.unconfirmed[location] = append(n.queued, location), usedNameQueued
 	switch len(n.queued) {
 	case 1:
 		time.AfterFunc(usedNameDelay, func() { c.reportUsedNames(c.ctx) })
 	case usedNameBatchLength:
 		go c.reportUsedNames(c.ctx) // ends at the latest when c closes
 	}
-	return true
 }
 
 // reportUsedNames sends each name to the leader of its shard, where all hosts share one check.
@@ -66,6 +87,7 @@ func (c *Client) reportUsedNames(ctx context.Context) {
 	for _, location := range n.queued {
 		node := c.router.GetLeader(location.Directory.Home())
 		locationsByNode[node] = append(locationsByNode[node], location)
+		n.unconfirmed[location] = usedNameSent
 	}
 	n.queued = n.queued[:0]
 	n.mutex.Unlock()
@@ -73,12 +95,23 @@ func (c *Client) reportUsedNames(ctx context.Context) {
 	for _, locations := range locationsByNode {
 		calls.Go(func() {
 			c.sendUsedNames(ctx, &protocol.UsedNames{Locations: locations})
-			n.mutex.Lock()
-			defer n.mutex.Unlock()
-			n.unconfirmedCount -= len(locations)
+			c.confirmUsedNames(locations)
 		})
 	}
 	calls.Wait()
+}
+
+func (c *Client) confirmUsedNames(locations []model.Location) {
+	n := &c.usedNames
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, location := range locations {
+		if n.unconfirmed[location] == usedNameReused {
+			c.queueUsedName(location)
+		} else {
+			delete(n.unconfirmed, location)
+		}
+	}
 }
 
 func (c *Client) sendUsedNames(ctx context.Context, report *protocol.UsedNames) {

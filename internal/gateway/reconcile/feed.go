@@ -128,8 +128,10 @@ func (s *Service) finishEvent(event *bucket.Event, result HintResult) error {
 		if event.WasDeliveredInTime {
 			sampleName = getKeyPrefix(event.Key)
 		}
-		s.health.Feed.RecordEvent(sampleName, event.Time)
 		age := s.bucket.GetTime().Sub(event.Time)
+		if !event.Time.IsZero() {
+			s.health.Feed.RecordEvent(sampleName, age)
+		}
 		s.health.Feed.RecordStartupEvent(event.Key, age)
 		shard := keytable.GetShard(event.Key, s.node.ShardCount())
 		isOfDirectory := event.WasDeliveredInTime && s.health.Directories.RecordEvent(shard, sampleName, age)

@@ -18,6 +18,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
+	"duplexfs.dev/duplexfs/internal/platform/workqueue"
 )
 
 const cacheCapacity = 250_000
@@ -28,6 +29,9 @@ type Resolver struct {
 	cache  *dirlease.Cache
 	terms  shard.TermRegistry[term]
 	rounds dirlease.Rounds
+	// lookups sends one request at a time for each name. Every key passes the top directories, so a new leader of their
+	// shard would otherwise get one for each event in the cluster.
+	lookups workqueue.ResultCoalescer[model.Location, model.Stat]
 	// isRenewing means that the periodic rounds are running.
 	isRenewing atomic.Bool
 }
@@ -78,6 +82,15 @@ func (r *Resolver) LookupName(ctx context.Context, location model.Location) (mod
 		r.rounds.AwaitRenewal(ctx, location.Directory.Home())
 		stat, _, isTrusted = r.cache.Get(location)
 	}
+	if isTrusted {
+		return stat, nil
+	}
+	return r.lookups.Do(ctx, location, func(model.Stat) (model.Stat, error) { return r.fetchName(ctx, location) })
+}
+
+// fetchName asks the shard, unless the previous request for location has filled the cache.
+func (r *Resolver) fetchName(ctx context.Context, location model.Location) (model.Stat, error) {
+	stat, _, isTrusted := r.cache.Get(location)
 	if isTrusted {
 		return stat, nil
 	}

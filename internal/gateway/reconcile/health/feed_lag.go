@@ -66,14 +66,14 @@ func (f *FeedLag) GetLag() time.Duration {
 	return max(clock.Now()-f.canaryTime, f.medianAge)
 }
 
-// RecordEvent samples an event of key that the store dated eventTime.
-func (f *FeedLag) RecordEvent(key string, eventTime time.Time) {
+// RecordEvent samples an event of key whose age is by the store's clock.
+func (f *FeedLag) RecordEvent(key string, age time.Duration) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if eventTime.IsZero() || f.isOmitted(key, 0) {
+	if f.isOmitted(key, 0) {
 		return
 	}
-	f.eventAges[key] = time.Since(eventTime)
+	f.eventAges[key] = age
 	if len(f.eventAges) > maxSampledKeyCount {
 		f.sampleMask = 2*f.sampleMask + 1
 		maps.DeleteFunc(f.eventAges, f.isOmitted)

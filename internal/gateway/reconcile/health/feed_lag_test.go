@@ -11,21 +11,21 @@ import (
 )
 
 func TestOnlyABacklogOfManyKeysMakesTheFeedStale(t *testing.T) {
-	feed, oldTime := newFeedLag(), time.Now().Add(-96*time.Hour)
+	feed, oldAge := newFeedLag(), 96*time.Hour
 	require.True(t, feed.IsStale())
 	feed.recordCanary(clock.Now())
 	for otherKeyCount := range 3 {
 		for range 1000 {
-			feed.RecordEvent("old", oldTime)
+			feed.RecordEvent("old", oldAge)
 		}
 		for index := range otherKeyCount {
-			feed.RecordEvent(fmt.Sprint(index), time.Now())
+			feed.RecordEvent(fmt.Sprint(index), 0)
 		}
 		feed.finishInterval()
 		require.False(t, feed.IsStale())
 	}
 	for index := range 10 {
-		feed.RecordEvent(fmt.Sprint(index), oldTime)
+		feed.RecordEvent(fmt.Sprint(index), oldAge)
 	}
 	feed.finishInterval()
 	require.True(t, feed.IsStale())
@@ -39,7 +39,7 @@ func TestLateEventsOfOneShardMakeOnlyThatShardStale(t *testing.T) {
 	feed, shards := newFeedLag(), newShardLags(2)
 	feed.recordCanary(clock.Now())
 	for _, key := range []string{"busy/a", "busy/b", "busy/c"} {
-		feed.RecordEvent("busy/", time.Now().Add(-age))
+		feed.RecordEvent("busy/", age)
 		feed.RecordShardEvent(1, key, age)
 	}
 	feed.RecordShardEvent(2, "other/a", 0)
@@ -67,10 +67,10 @@ func TestOneBatchOfOldEventsDoesNotMakeABusyFeedStale(t *testing.T) {
 	feed := newFeedLag()
 	feed.recordCanary(clock.Now())
 	for index := range 2 * maxSampledKeyCount {
-		feed.RecordEvent(fmt.Sprint("old", index), time.Now().Add(-2*maxFeedLag))
+		feed.RecordEvent(fmt.Sprint("old", index), 2*maxFeedLag)
 	}
 	for index := range 20 * maxSampledKeyCount {
-		feed.RecordEvent(fmt.Sprint("new", index), time.Now())
+		feed.RecordEvent(fmt.Sprint("new", index), 0)
 	}
 	require.LessOrEqual(t, len(feed.eventAges), maxSampledKeyCount)
 	feed.finishInterval()
