@@ -4,6 +4,25 @@
 - **Symptom:** after SIGKILL the file and the object were half new, with no conflict copy. After a close, another host still read the old revision.
 - **Cause:** such a descriptor gets no FLUSH, and its RELEASE comes when the process has been reaped.
 - **Fix:** the mount keeps a pidfd of each process that rewrites a file, and reads the exit status from it before the last save or unlock. That needs Linux 6.15 for a reaped process.
-- **Open:** the close sends only RELEASE, for whose reply the kernel does not wait. No request can delay it, nor can a mount type, as a [minimal server](../decisions/minimal-fuse-server.md) showed, and a save at each write would publish mixes. Such a program needs `fsync`.
 - **Cost:** one descriptor for each such process.
-- **Tests:** `TestKilledWriterOfDirectDescriptorLeavesThePreviousRevision`, `TestKnownBugCloseOfDirectDescriptorReturnsBeforeItsSave`.
+- **Test:** `TestKilledWriterOfDirectDescriptorLeavesThePreviousRevision`.
+
+## Its close returned before the writes were durable
+
+- **Symptom:** a host that failed within a round trip of the close lost all writes of that descriptor.
+- **Cause:** the close sends only RELEASE, for whose reply the kernel does not wait. No request can delay it, nor can a mount type, as a [minimal server](../decisions/minimal-fuse-server.md) showed.
+- **Rejected:** a save at each write, which publishes mixes. To recognize the open, which misses a descriptor that is registered with the ring and then closed.
+- **Fix:** a write by a worker of io_uring is staged as a draft before its reply, unless its process has a descriptor for each of its writable opens of the file.
+  That is checked again after each FLUSH. If the host fails, the draft becomes a conflict copy.
+- **Cost:** a commit for each such write. Other threads cost one read of `/proc` a second while they write, and a ring with ordinary descriptors one search of them for each open.
+  One run on a loaded machine, with one gateway:
+
+  | Writes | Ordinary descriptor | Direct descriptor | `O_SYNC` |
+  |---|---|---|---|
+  | 1,000 of 4 KiB | 0.27 s | 1.36 s | 3.47 s |
+  | 8,000 of 4 KiB | 1.96 s | 13.9 s | 43.7 s |
+  | 256 of 1 MiB | 0.68 s | 2.42 s | 2.32 s |
+
+- **Impossible:** to publish before the close returns, since no request says which write is the last. For one round trip other hosts open the previous revision.
+- **Not done:** a create or a resize that no write follows is not staged.
+- **Tests:** `TestWritesOfClosedDirectDescriptorsSurviveTheCrashOfTheirHost`, `TestRingWritesBesideADescriptorMakeOneSave`, `TestKnownBugCloseOfDirectDescriptorReturnsBeforeItsSave`.

@@ -144,6 +144,9 @@ func (f *File) GetHandleID() HandleID { return f.handle.id }
 // GetOpener returns the actor that opened the handle of f.
 func (f *File) GetOpener() ActorID { return f.handle.opener }
 
+// IsOpenedBy reports whether id has opened f itself, which can have joined or reopened the handle.
+func (f *File) IsOpenedBy(id ActorID) bool { return f.getOwnOpener() == id }
+
 // getOwnOpener returns the actor that opened f itself, which can have joined or reopened the handle.
 func (f *File) getOwnOpener() ActorID { return cmp.Or(f.opener, f.handle.opener) }
 

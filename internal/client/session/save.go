@@ -103,6 +103,24 @@ func (f *File) StageDraft(caller Caller) error {
 	return f.saveFor(&saveOptions{mode: stageMode, caller: caller})
 }
 
+// StageWrite is StageDraft after a write, which can be a part of an O_APPEND call. That call keeps the turn.
+func (f *File) StageWrite(caller Caller) error {
+	s, h := f.session, f.handle
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ctx, options, call := s.remote.NewCallContext(), &saveOptions{mode: stageMode, caller: caller}, h.writing.call
+	if call == nil || call.task != caller.Task {
+		return h.finishCall(caller, h.save(ctx, options))
+	}
+	call.idleCount = -1
+	err := h.saveInTurn(ctx, options)
+	call.idleCount = 0
+	if err != nil { // No further part follows an error.
+		h.endAppendCall(caller)
+	}
+	return h.finishCall(caller, err)
+}
+
 func (f *File) saveFor(options *saveOptions) error {
 	f.session.mutex.Lock()
 	defer f.session.mutex.Unlock()

@@ -260,11 +260,10 @@ func (c *Call) IsOFDLock() bool {
 
 // MayBeRenaming is false only if the lookup for which t waits is known to belong to a call with one path.
 func (t Thread) MayBeRenaming() bool {
-	const ringWorker = 0x10 // PF_IO_WORKER. Such a thread shows the system call during which it was created.
 	switch t.PeekCall().number {
 	case legacyOpen, legacyStat, legacyLstat, legacyUnlink,
 		unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_UNLINKAT:
-		return t.readStat().getNumber(flagsField)&ringWorker != 0
+		return t.IsRingWorker()
 	}
 	return true
 }

@@ -33,6 +33,9 @@ type description struct {
 	// hasRefusedStores is set by checkStoresOfSeparateMappings.
 	hasRefusedStores atomic.Bool
 	writers          writerWatches
+	// flushCount counts the closes of its descriptors.
+	flushCount      atomic.Uint64
+	descriptorCheck atomic.Pointer[descriptorCheck]
 }
 
 // shownHandle is the handle that defines the size and the pages of an open node. It is guarded by server.mutex.

@@ -30,6 +30,7 @@ func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	if opened.answerProbe(thread) {
 		return fuse.OK
 	}
+	opened.flushCount.Add(1)
 	closer := newCaller(&input.InHeader, opened.convertOwner(input.LockOwner))
 	opened.file.EndAppend(closer)
 	status := opened.file.GetStatus()

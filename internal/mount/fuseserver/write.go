@@ -67,6 +67,9 @@ func (s *server) writeBytes(input *fuse.WriteIn, opened *description, writer ses
 		defer s.recordSyncer(opened, writer)
 		return opened.file.SyncWrite(writer)
 	}
+	if input.Flags&syscall.O_DSYNC == 0 && s.mayLackFlush(&input.InHeader, opened, writer) {
+		return opened.file.StageWrite(writer)
+	}
 	return nil
 }
 
