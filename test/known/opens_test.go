@@ -36,15 +36,26 @@ except BlockingIOError:
     print("refused")`))
 }
 
-// An open through /proc has no lookup that could give it its own kernel inode, and a later mmap sends no request.
-func TestKnownMappingsOfTwoRevisionsShareOnePageCache(t *testing.T) {
-	devclustertest.ExpectViolation(t, "K19", e2e.UseSharedCluster(t).FindViolation("newer older", `
+// An open through /proc has no lookup that could give it its own kernel inode, and a later mmap sends no request. The
+// mount searches only the mappings of the openers, and of the process that fills a page.
+func TestKnownBugMappingOfAnInheritedDescriptorShowsAnotherRevision(t *testing.T) {
+	devclustertest.ExpectViolation(t, "K19", e2e.UseSharedCluster(t).FindViolation("older", `
+import multiprocessing
 write_file(local + "doc", b"older")
-older = os.open(local + "doc", os.O_RDONLY)
+older, barrier = os.open(local + "doc", os.O_RDONLY), multiprocessing.Barrier(2)
 write_file(remote + "doc", b"newer")
 newer = os.open(f"/proc/self/fd/{older}", os.O_RDONLY)
-mappings = [mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY) for descriptor in (newer, older)]
-print(*(mapping[:].decode() for mapping in mappings))`))
+
+def read_older():
+    mapping = mmap.mmap(older, 0, access=mmap.ACCESS_COPY)
+    barrier.wait(), barrier.wait()
+    print(mapping[:].decode(), flush=True)
+
+heir = start_process(read_older)
+barrier.wait()
+require_equal(mmap.mmap(newer, 0, access=mmap.ACCESS_COPY)[:], b"newer")
+barrier.wait()
+join_processes([heir])`))
 }
 
 func TestKnownBugPathDescriptorLosesItsNameAtAnotherOpen(t *testing.T) {

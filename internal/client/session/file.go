@@ -131,6 +131,13 @@ func (f *File) GetStat() model.Stat {
 	return f.handle.getStat()
 }
 
+// ExcludesByLock reports whether f has a lock on its file, while other has had one and has none now. It does no I/O.
+func (f *File) ExcludesByLock(other *File) bool {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	return f.handle.isLocked() && other.handle.hasLocked && !other.handle.isLocked()
+}
+
 // GetFileRef returns the file's last known location.
 func (f *File) GetFileRef() model.FileRef {
 	f.session.mutex.Lock()

@@ -249,6 +249,16 @@ func (c *Call) readString(address uint64) string {
 	return ""
 }
 
+// IsRead reports whether c is known to read or copy the bytes of a descriptor.
+func (c *Call) IsRead() bool {
+	switch c.number {
+	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2,
+		unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE, unix.SYS_READAHEAD:
+		return c.IsKnown()
+	}
+	return false
+}
+
 // IsIoctl reports whether c is an ioctl.
 func (c *Call) IsIoctl() bool { return c.number == unix.SYS_IOCTL }
 

@@ -130,19 +130,50 @@ func (t Thread) mayHaveMapping(inode, device uint64) bool {
 	return slices.Contains(inodes, inode) || !isInspected && t.findLiveThread().hasMemory()
 }
 
-// listMappedInodes returns the inode of each mapping of t on device, with repetitions. A device of 0 matches any.
-func (t Thread) listMappedInodes(device uint64) (inodes []uint64, isInspected bool) {
-	const deviceIndex, inodeIndex = 3, 4
-	mappings := string(t.readFile("maps"))
+// MayHaveMappings reports whether the process t has count mappings of inode that overlap length bytes at offset, or may
+// not be inspected. It has a timeout.
+func (t Thread) MayHaveMappings(inode, offset, length uint64, count int) bool {
+	return inspectWithTimeout(func() bool {
+		mappings, isInspected := t.findLiveThread().listMappings(0)
+		mappings = slices.DeleteFunc(mappings, func(found mapping) bool {
+			return found.inode != inode || found.offset >= offset+length || found.offset+found.length <= offset
+		})
+		return len(mappings) >= count || !isInspected && t.findLiveThread().hasMemory()
+	})
+}
+
+// mapping is a range of a file in the memory of a process.
+type mapping struct{ inode, offset, length uint64 }
+
+// listMappings returns the mappings of t on device. A device of 0 matches any.
+func (t Thread) listMappings(device uint64) (mappings []mapping, isInspected bool) {
+	const addressIndex, offsetIndex, deviceIndex, inodeIndex = 0, 2, 3, 4
+	content := string(t.readFile("maps"))
 	expectedDevice := fmt.Sprintf("%02x:%02x", unix.Major(device), unix.Minor(device))
-	for line := range strings.Lines(mappings) {
+	parseField := func(field string, base int) uint64 {
+		value, _ := strconv.ParseUint(field, base, 64)
+		return value
+	}
+	for line := range strings.Lines(content) {
 		fields := strings.Fields(line)
 		if len(fields) > inodeIndex && (device == 0 || fields[deviceIndex] == expectedDevice) {
-			inode, _ := strconv.ParseUint(fields[inodeIndex], 10, 64)
-			inodes = append(inodes, inode)
+			start, end, _ := strings.Cut(fields[addressIndex], "-")
+			mappings = append(mappings, mapping{
+				inode: parseField(fields[inodeIndex], 10), offset: parseField(fields[offsetIndex], 16),
+				length: parseField(end, 16) - parseField(start, 16),
+			})
 		}
 	}
-	return inodes, mappings != ""
+	return mappings, content != ""
+}
+
+// listMappedInodes returns the inode of each result of listMappings, with repetitions.
+func (t Thread) listMappedInodes(device uint64) (inodes []uint64, isInspected bool) {
+	mappings, isInspected := t.listMappings(device)
+	for _, found := range mappings {
+		inodes = append(inodes, found.inode)
+	}
+	return inodes, isInspected
 }
 
 // mayHaveDescription reports whether the process t can keep a file description of inode open, and so its locks: by a

@@ -68,6 +68,8 @@ func isWriting(flags uint32) bool {
 
 func (d *description) isWritable() bool { return isWriting(d.flags) }
 
+func (d *description) isReadable() bool { return d.flags&syscall.O_ACCMODE != syscall.O_WRONLY }
+
 // isShowingFile reports whether n shows the handle of file.
 func (n *node) isShowingFile(file *session.File) bool {
 	return n.shown != nil && n.shown.file.GetHandleID() == file.GetHandleID()

@@ -60,6 +60,7 @@ func (s *server) setLock(input *fuse.LkIn, interrupt <-chan struct{}) fuse.Statu
 	} else if err == nil {
 		opened.informedThread.Store(0)
 		s.expireAttributes(opened.node)
+		s.dropSharedPages(opened)
 		s.refreshGuardedFiles(locker, opened.node, lock)
 	}
 	s.announceAdvances(opened.node, thread)

@@ -56,8 +56,11 @@ func (s *server) readPages(input *fuse.ReadIn, opened *description, buffer []byt
 	if status.Is(err, status.Unavailable) {
 		opened.failedRead.Store(&failedRead{input.Pid, clock.Now() + queuedCallWindow, err})
 	}
-	if err == nil && copies != nil {
+	if err == nil {
 		clear(buffer[byteCount:])
+		err = s.checkOtherMappings(input, opened.node, file, buffer)
+	}
+	if err == nil && copies != nil {
 		copies.recordBytes(buffer, input.Offset, false)
 		s.limitPageCopies()
 	}
