@@ -58,7 +58,7 @@ func (h *Handle) CanAdvanceTo(newer *model.Stat, advance Advance) bool {
 	case ByAppend:
 		return h.hasBaseContent() && !h.isInexact && h.preview == nil && newer.AppendBase <= base
 	case ByOwnSave, ByOwnAppend:
-		return h.isWritable && (!h.HasWrites() || h.isTruncatedAway)
+		return h.isWritable && (!h.HasWrites() || h.hasOnlySavedWrites || h.isTruncatedAway)
 	case ByOtherLock:
 		isGuard := func(file model.InodeID) bool { return h.isGuardedBy(file, newer) }
 		if !slices.ContainsFunc(advance.LockFiles, isGuard) {
@@ -164,7 +164,7 @@ func (h *Handle) FollowSave(saved *Saved, following Following) bool {
 	if newer.Stat.Size == 0 && h.IsTruncated() { // The save has published the truncation of h.
 		h.expectsEmpty = false
 	}
-	if h.kind != Resized || h.hasBaseContent() {
+	if h.kind != Resized && (!h.hasOnlySavedWrites || h.isTruncatedAway) || h.hasBaseContent() {
 		return h.AdvanceTo(newer, advance)
 	}
 	next := newDraft(*newer)
@@ -172,6 +172,7 @@ func (h *Handle) FollowSave(saved *Saved, following Following) bool {
 		next = h.rebaseOnto(next)
 		if h.IsTruncated() {
 			next.addWritesOf(saved.changes)
+			next.hasOnlySavedWrites = next.HasWrites()
 		}
 		if h.IsTruncated() && saved.changes.IsTruncated() && !following.IsLater { // The later one decides the size.
 			next.setSize(newer.Stat.Size)

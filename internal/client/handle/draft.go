@@ -72,6 +72,8 @@ type draft struct {
 	isOvertaken bool
 	// isTruncatedAway means that the writer has since truncated the file below writes, through another handle.
 	isTruncatedAway bool
+	// hasOnlySavedWrites means that the draft is a truncation plus the writes of the saves that it has followed.
+	hasOnlySavedWrites bool
 	// isStaged means that a gateway has stored the changes without publishing them.
 	isStaged bool
 }

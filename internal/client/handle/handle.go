@@ -233,6 +233,12 @@ func (h *Handle) Resize(size uint64, modifyTime int64) {
 	h.updateState()
 }
 
+// RepeatResize is Resize for a change that the user of h has made by name, so that no cache of h knows of it.
+func (h *Handle) RepeatResize(size uint64, modifyTime int64) {
+	h.Resize(size, modifyTime)
+	h.advances.Replacements++
+}
+
 // BeginRewrite is the truncation of an open with O_TRUNC. h must not be Saving.
 func (h *Handle) BeginRewrite(modifyTime int64) {
 	h.Resize(0, modifyTime)
@@ -250,6 +256,7 @@ func (h *Handle) beginChange(isAppend bool, modifyTime int64) bool {
 	h.LoseCertainRace(isAppend)
 	h.unread.isChanged = len(h.unread.ranges) > 0
 	h.modifyTime, h.isTimeExplicit, h.isOvertaken, h.isStaged = modifyTime, false, false, false
+	h.hasOnlySavedWrites = false
 	return true
 }
 

@@ -150,6 +150,30 @@ func (f *File) SetSize(caller Caller, size uint64) error {
 	})
 }
 
+// RepeatSize follows the save of a truncation by name, which caller has made through f. The handles with unsaved
+// changes of caller get that size too, since their saves would undo it.
+func (f *File) RepeatSize(caller Caller, size uint64) (err error) {
+	s := f.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	undoesSize := func(h *openHandle) bool {
+		isOwn := h.opener == caller.Actor || h.authors.includes(Caller{Actor: caller.Actor})
+		return h != f.handle && isOwn && h.hasChanges() && h.Kind() != handle.Appended && h.Copy() == nil &&
+			!h.IsTruncatedAway() && h.Size() != size
+	}
+	for _, h := range f.handle.inode.listWriters(undoesSize) {
+		changeErr := h.change(caller, span{offset: size}, func() error {
+			h.checkUnreadBytes(size, math.MaxUint64)
+			h.resize(0, size, h.RepeatResize)
+			return nil
+		})
+		if !errors.Is(changeErr, errClosed) {
+			err = cmp.Or(err, changeErr)
+		}
+	}
+	return err
+}
+
 // ExtendTo is SetSize that never shrinks the file.
 func (f *File) ExtendTo(caller Caller, size uint64) error {
 	if size > MaxFileSize {

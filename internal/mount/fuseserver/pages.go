@@ -159,6 +159,15 @@ func (s *server) announceAdvances(used *node, thread caller.Thread) {
 	}
 }
 
+// announceSiblingAdvances is announceAdvances that omits used, whose pages a truncation can have locked.
+func (s *server) announceSiblingAdvances(used *node, thread caller.Thread) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, target := range removeItem(slices.Clone(used.siblings.open), used) {
+		s.announceContent(target, thread, (*node).lacksAdvance)
+	}
+}
+
 // limitPageCopies starts to drop the pages of the node with the most copies if all exceed maxCopiedBytes.
 func (s *server) limitPageCopies() {
 	if s.copiedBytes.Load() <= maxCopiedBytes || s.isDroppingCopies.Swap(true) {

@@ -208,9 +208,17 @@ func (s *server) truncateFile(input *fuse.SetAttrIn, target *attributeTarget, si
 		}
 		defer file.Close()
 	}
+	s.mutex.Lock()
+	truncated := s.nodes[target.id]
+	s.mutex.Unlock()
+	s.dropSiblingPages(truncated)
 	err := setSize(file)
 	if err == nil {
 		err = file.PublishDraft(truncater)
+	}
+	if err == nil {
+		err = file.RepeatSize(truncater, size)
+		s.announceSiblingAdvances(truncated, getThread(target.header))
 	}
 	return file.GetStat(), err
 }

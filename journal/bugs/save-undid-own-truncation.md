@@ -1,0 +1,21 @@
+# A process's own truncation was undone
+
+An independent tester (a model) found both cases. They need one process and no fault, and the previous release has them too.
+
+## `truncate` by name, and then `fsync`
+
+- **Symptom:** a program overwrote the start of a file, cut the old tail with `truncate(2)` and synced. The file had the new bytes and the old tail. An extension by name was lost in the same way.
+- **Cause:** that call saves through a handle of its own. Written bytes beat a save that only truncated, so the program's next save restored the old size.
+- **Rejected:** to save the program's handle at that call. A preallocation after an open with `O_TRUNC` would publish a file of zeros.
+- **Fix:** after its save, the call also sets the size of each handle that has unsaved changes of its process, unless it has removed all of their writes.
+- **Cost:** the call first writes back the mapped pages of the file's other opens on the host.
+- **Not changed:** `ftruncate` through a second descriptor. The contract lets the save of the first one win.
+- **Test:** `TestSaveKeepsATruncationByNameOfItsOwnProcess`.
+
+## Two appends by name beside a truncated descriptor
+
+- **Symptom:** `(flock 9; echo a >> out; echo b >> out) 9> out` left the old content before both lines, and a conflict copy with the first.
+- **Cause:** the handle with the bare truncation followed the first append by taking its bytes as unsaved writes. It then counted as dirty, and followed no further save.
+- **Rejected:** to publish the truncation before the append. That ends the rewrite of `program > log` when the program also appends to `log` by name.
+- **Fix:** a handle whose only writes are those of saves that it has followed keeps following.
+- **Test:** `TestTruncationOfAnOpenDescriptorOutlastsAppendsByName`.

@@ -1,0 +1,49 @@
+package contract
+
+import (
+	"testing"
+
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
+)
+
+func TestSaveKeepsATruncationByNameOfItsOwnProcess(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
+def check_truncation(name, flags, content, size, is_locked=False):
+    write_file(local + name, b"0123456789")
+    descriptor = os.open(local + name, os.O_RDWR | flags)
+    if is_locked:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+    os.write(descriptor, content)
+    os.truncate(local + name, size)
+    require_equal((os.fstat(descriptor).st_size, len(send_file(descriptor))), (size, size))
+    assert content[:1] not in read_file(remote + name) or not content, "the truncation has published the writes"
+    os.fsync(descriptor)
+    os.close(descriptor)
+
+check_truncation("edited", 0, b"abc", 3)
+check_truncation("partly cut", 0, b"abcde", 2)
+check_truncation("locked", 0, b"abc", 3, is_locked=True)
+check_truncation("rewritten", os.O_TRUNC, b"abcde", 2)
+check_truncation("extended", os.O_TRUNC, b"ab", 12)
+check_truncation("preallocated", os.O_TRUNC, b"", 12)
+
+write_file(local + "mapped", b"0123456789")
+mapping = mmap.mmap(os.open(local + "mapped", os.O_RDWR), 0)
+mapping[:5] = b"abcde"
+os.truncate(local + "mapped", 3)
+mapping.flush()`)
+	f.WaitForTree(e2e.Tree{
+		"edited": "abc", "partly cut": "ab", "locked": "abc", "rewritten": "ab", "mapped": "abc",
+		"extended": "ab" + string(make([]byte, 10)), "preallocated": string(make([]byte, 12)),
+	})
+}
+
+func TestTruncationOfAnOpenDescriptorOutlastsAppendsByName(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].RunScript(`printf old | tee locked plain rewritten
+(flock 9; printf a >> locked; printf b >> locked) 9> locked
+exec 3> plain; printf a >> plain; printf b >> plain; printf c >> plain; exec 3>&-
+exec 3> rewritten; printf a >> rewritten; printf new > rewritten; printf b >> rewritten; exec 3>&-`)
+	f.WaitForTree(e2e.Tree{"locked": "ab", "plain": "abc", "rewritten": "newb"})
+}
