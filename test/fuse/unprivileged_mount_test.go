@@ -14,6 +14,7 @@ import (
 // arguments are the executable, the directory of a host's certificate, and the command to run as another user.
 const enterUnprivilegedUser = `set -e
 mount -t tmpfs tmpfs /run
+mount -t tmpfs -o mode=1777 tmpfs /dev/shm
 mknod -m 666 /run/fuse c 10 229
 mount --bind /run/fuse /dev/fuse
 mkdir -p /run/user/mnt

@@ -25,8 +25,9 @@ type LockRegistry struct {
 	cancel     context.CancelFunc
 	collector  sync.WaitGroup
 
-	mutex       sync.Mutex
-	own         *registryFile
+	mutex sync.Mutex
+	// mirror is nil for root, and if it could not be created.
+	own, mirror *registryFile
 	freeIndexes []int
 	addedCount  int
 	peers       map[string]*peerRegistry
@@ -55,7 +56,7 @@ func (r *LockRegistry) Open(host Host, device uint64) error {
 	r.cancel = cancel
 	r.collector.Go(func() {
 		for {
-			r.own.header.setAuthorities(host.GetAuthorityPEM())
+			r.setAuthorities(host.GetAuthorityPEM())
 			r.collectPeers()
 			if clock.Sleep(ctx, collectionInterval) != nil {
 				return
@@ -63,7 +64,13 @@ func (r *LockRegistry) Open(host Host, device uint64) error {
 			r.listForeignPeers()
 		}
 	})
-	return errors.Join(err, r.own.publishToUsers())
+	return errors.Join(err, r.publishToUsers())
+}
+
+func (r *LockRegistry) setAuthorities(authorityPEM []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.updateFiles(func(file *registryFile) { file.header.setAuthorities(authorityPEM) })
 }
 
 // joinOwnPeers creates the registry, and lists those of this user. isOpen means that the former has succeeded.
@@ -123,7 +130,7 @@ func (r *LockRegistry) Add(holder Family, isLost bool) Registration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.freeIndexes) == 0 && r.own != nil {
-		r.freeIndexes = r.own.addSlots()
+		r.freeIndexes = r.addSlots()
 	}
 	last := len(r.freeIndexes) - 1
 	if last < 0 {
@@ -131,12 +138,14 @@ func (r *LockRegistry) Add(holder Family, isLost bool) Registration {
 	}
 	index := r.freeIndexes[last]
 	r.freeIndexes = r.freeIndexes[:last]
-	slot := &r.own.slots[index]
-	slot.openTime, slot.opener, slot.locker, slot.isLost = holder.OpenTime, holder.Opener, holder.Locker, isLost
-	atomic.StoreUint64(&slot.inode, holder.Inode)
-	if isLost {
-		r.own.header.lostCount.Add(1)
-	}
+	r.updateFiles(func(file *registryFile) {
+		slot := &file.slots[index]
+		slot.openTime, slot.opener, slot.locker, slot.isLost = holder.OpenTime, holder.Opener, holder.Locker, isLost
+		atomic.StoreUint64(&slot.inode, holder.Inode)
+		if isLost {
+			file.header.lostCount.Add(1)
+		}
+	})
 	r.addedCount++
 	return Registration(index + 1)
 }
@@ -148,11 +157,13 @@ func (r *LockRegistry) Remove(added Registration) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	slot := &r.own.slots[added-1]
-	atomic.StoreUint64(&slot.inode, 0)
-	if slot.isLost {
-		r.own.header.lostCount.Add(-1)
-	}
+	r.updateFiles(func(file *registryFile) {
+		slot := &file.slots[added-1]
+		atomic.StoreUint64(&slot.inode, 0)
+		if slot.isLost {
+			file.header.lostCount.Add(-1)
+		}
+	})
 	r.freeIndexes = append(r.freeIndexes, int(added)-1)
 	r.addedCount--
 }
@@ -161,9 +172,7 @@ func (r *LockRegistry) Remove(added Registration) {
 func (r *LockRegistry) SetDeadline(deadline time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.own != nil {
-		r.own.header.deadline.Store(int64(deadline))
-	}
+	r.updateFiles(func(file *registryFile) { file.header.deadline.Store(int64(deadline)) })
 }
 
 // Close declares all registered locks lost, and must precede their release. It deletes a registry without any.
@@ -175,8 +184,10 @@ func (r *LockRegistry) Close() {
 	r.collector.Wait()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.own.header.hasEnded.Store(true)
-	if r.addedCount == 0 {
-		_ = os.Remove(r.own.path) // An empty registry has no effect.
-	}
+	r.updateFiles(func(file *registryFile) {
+		file.header.hasEnded.Store(true)
+		if r.addedCount == 0 {
+			_ = os.Remove(file.path) // An empty registry has no effect.
+		}
+	})
 }

@@ -79,6 +79,8 @@ type registryFile struct {
 	header *registryHeader
 	// Only the first header.slotCount slots may be accessed.
 	slots []registrySlot
+	// isMirror means that another mount keeps the file as its mirror.
+	isMirror bool
 }
 
 // createRegistryFile makes the file appear at path with its header and its flock.
@@ -113,7 +115,8 @@ func mapRegistryFile(file *os.File, path string) (*registryFile, error) {
 		return nil, errors.Join(fmt.Errorf("map %s: %w", path, err), file.Close())
 	}
 	slots := unsafe.Slice((*registrySlot)(unsafe.Pointer(&memory[headerBytes])), registryCapacity)
-	return &registryFile{path, file, memory, (*registryHeader)(unsafe.Pointer(&memory[0])), slots}, nil
+	header := (*registryHeader)(unsafe.Pointer(&memory[0]))
+	return &registryFile{path: path, file: file, memory: memory, header: header, slots: slots}, nil
 }
 
 func (f *registryFile) unmapFile() {
@@ -174,5 +177,8 @@ func (f *registryFile) listHolders(isOnlyLost bool) map[Family]struct{} {
 
 // hasMountEnded makes a system call unless the mount has closed its registry.
 func (f *registryFile) hasMountEnded() bool {
+	if f.isMirror {
+		return f.header.hasEnded.Load() || f.hasMirrorEnded()
+	}
 	return f.header.hasEnded.Load() || unix.Flock(int(f.file.Fd()), unix.LOCK_SH|unix.LOCK_NB) == nil
 }

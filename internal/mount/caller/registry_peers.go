@@ -24,7 +24,7 @@ const (
 // peerRegistry is the registry of another mount of the host. It is guarded by LockRegistry.mutex.
 type peerRegistry struct {
 	*registryFile
-	// owner is set only for the registry of another user.
+	// owner is set only for an element of LockRegistry.foreignPeers.
 	owner    uint32
 	hasEnded bool
 	// remaining lists, once hasEnded, the holders that can still have a descriptor of the mount.
@@ -83,6 +83,9 @@ func (r *LockRegistry) addPeer(path string) error {
 
 func (r *LockRegistry) deletePeer(path string) {
 	_ = os.Remove(path) // Another mount can have removed it.
+	if os.Geteuid() != 0 {
+		_ = os.Remove(r.peers[path].getMirrorPath())
+	}
 	r.peers[path].unmapFile()
 	delete(r.peers, path)
 }
@@ -162,6 +165,9 @@ func (r *LockRegistry) collectPeers() {
 		}
 		if len(holders) == 0 && r.peers[path] != nil {
 			r.deletePeer(path)
+		}
+		if peer := r.foreignPeers[path]; len(holders) == 0 && peer != nil && int(peer.owner) == os.Geteuid() {
+			_ = os.Remove(path)
 		}
 		r.mutex.Unlock()
 	}

@@ -12,44 +12,29 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A process can use both a mount of root and one of its own user, so each reads the registries of the other. Root does
-// not trust those of a user: it never maps or changes them, bounds their size, and applies them only to the processes
-// of their owner. Neither can announce a start to the other, so they are listed once per collectionInterval.
+// A process can use the mounts of several users, so each reads the registries of root and the mirrors of the others.
+// It does not trust a mirror: it never maps or changes one, bounds its size, and applies it only to the processes of its
+// owner. No mount can announce its start to another user's, so they are listed once per collectionInterval.
 
 const (
 	registryDirectoryName = "duplexfs-locks"
 	rootRegistryDirectory = "/run/" + registryDirectoryName
-	userRegistryPattern   = "/run/user/*"
-	// These bound what root reads of one user.
+	// These bound what a mount reads of one user other than root.
 	maxUserRegistryCount = 256
 	maxUserSlotCount     = 1 << 16
 )
 
-// publishToUsers lets other users read the registry of root, which has less than /proc/locks shows them.
-func (f *registryFile) publishToUsers() error {
-	if os.Geteuid() != 0 {
-		return nil
-	}
-	err := os.Chmod(filepath.Dir(f.path), 0o755)
-	if err != nil {
-		return err
-	}
-	return f.file.Chmod(0o644)
-}
-
 // listForeignPeers updates r.foreignPeers. Only Open and then the collector call it, without r.mutex.
 func (r *LockRegistry) listForeignPeers() {
-	directories, nameLimit := []string{rootRegistryDirectory}, 0
-	if os.Geteuid() == 0 {
-		directories, _ = filepath.Glob(userRegistryPattern)
-		for index := range directories {
-			directories[index] += "/" + registryDirectoryName
-		}
-		nameLimit = maxUserRegistryCount
-	}
 	listed := map[string]*peerRegistry{}
+	if os.Geteuid() != 0 {
+		r.listForeignDirectory(rootRegistryDirectory, 0, listed)
+	}
+	directories, _ := filepath.Glob(mirrorDirectoryPrefix + "*")
 	for _, directory := range directories {
-		r.listForeignDirectory(directory, nameLimit, listed)
+		if isMirrorDirectory(directory) {
+			r.listForeignDirectory(directory, maxUserRegistryCount, listed)
+		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -70,7 +55,7 @@ func (r *LockRegistry) listForeignDirectory(path string, nameLimit int, listed m
 	defer directory.Close()
 	names, _ := directory.Readdirnames(nameLimit)
 	for _, name := range names {
-		if !strings.HasPrefix(name, filepath.Base(r.pathPrefix)) {
+		if !strings.HasPrefix(name, filepath.Base(r.pathPrefix)) || r.isOwnPeer(name) {
 			continue
 		}
 		peer, isKnown := r.foreignPeers[filepath.Join(path, name)]
@@ -83,6 +68,13 @@ func (r *LockRegistry) listForeignDirectory(path string, nameLimit int, listed m
 	}
 }
 
+// isOwnPeer reports whether this mount uses the registry with name itself, and so has no need of its mirror.
+func (r *LockRegistry) isOwnPeer(name string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.peers[filepath.Join(filepath.Dir(r.pathPrefix), name)] != nil
+}
+
 // openForeignPeer returns nil unless name is a registry of this cluster. isKnown is false if it could not be read.
 func (r *LockRegistry) openForeignPeer(directory *os.File, name string) (peer *peerRegistry, isKnown bool) {
 	const flags = unix.O_RDONLY | unix.O_NOFOLLOW | unix.O_NONBLOCK | unix.O_CLOEXEC
@@ -92,12 +84,17 @@ func (r *LockRegistry) openForeignPeer(directory *os.File, name string) (peer *p
 	}
 	file := os.NewFile(uintptr(descriptor), name)
 	peer = &peerRegistry{registryFile: &registryFile{file: file, header: &registryHeader{}}}
+	peer.isMirror = directory.Name() != rootRegistryDirectory
 	info, err := peer.file.Stat()
 	if err == nil && info.Mode().IsRegular() {
 		peer.owner = info.Sys().(*syscall.Stat_t).Uid
 		peer.refreshHeader()
 	}
 	// The kernel reuses a device number only after the last close.
+	isClosed := peer.header.device == r.own.header.device && name != filepath.Base(r.own.path)
+	if isClosed && peer.isMirror && int(peer.owner) == os.Geteuid() {
+		_ = os.Remove(filepath.Join(directory.Name(), name))
+	}
 	if !peer.header.sharesAuthority(r.own.header) || peer.header.device == r.own.header.device {
 		peer.unmapFile()
 		return nil, true

@@ -28,5 +28,8 @@ func (r *LockRegistry) Restore(state RegistryState) (err error) {
 		r.freeIndexes, r.addedCount = state.freeIndexes, state.addedCount
 		r.own, err = mapRegistryFile(os.NewFile(uintptr(state.descriptor), state.path), state.path)
 	}
+	if r.own != nil && os.Geteuid() != 0 {
+		r.mirror, _ = r.own.openMirror() // Open creates a missing one.
+	}
 	return err
 }
