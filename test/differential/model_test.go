@@ -248,13 +248,12 @@ func (m *model) applyToPath(o operation) prediction {
 		defer h.removeFromFile()
 		// Is a truncation of nothing the first save?
 		m.rejectIf(h.base == 0 && o.Length == 0)
-		// Does a process race with itself?
-		m.rejectIf(h.hasSibling(func(other *handle) bool { return other.opener == m.caller && other.written != 0 }))
 		for _, other := range target.handles {
 			other.mayHaveEndedRewrite = other.mayHaveEndedRewrite || other != h && other.opener == m.caller
 		}
 		m.resizeHandle(h, o.Length)
 		m.saveHandle(h)
+		m.repeatTruncation(h, o.Length)
 	case "unlink":
 		m.removePath(o.Path)
 	case "rename":
@@ -267,6 +266,21 @@ func (m *model) applyToPath(o operation) prediction {
 		m.files[o.NewPath] = target
 	}
 	return prediction{}
+}
+
+// repeatTruncation follows a truncation by path through truncator. It also applies to the caller's unsaved changes.
+func (m *model) repeatTruncation(truncator *handle, size int) {
+	for _, h := range truncator.file.handles {
+		isOwn := h.opener == m.caller || slices.Contains(h.writers, m.caller)
+		if h == truncator || !isOwn || h.written == 0 && !h.isResized {
+			continue
+		}
+		m.rejectIf(h.conflictCopy != nil || h.hasLostEdit) // Is a conflict copy the file of that name?
+		if len(h.content) != size {
+			m.useHandle(h)
+			m.resizeHandle(h, size)
+		}
+	}
 }
 
 // syncHandle fails if h has no changes, and cannot publish the unlocked edit in place of another handle.

@@ -158,8 +158,8 @@ func (f *File) RepeatSize(caller Caller, size uint64) (err error) {
 	defer s.mutex.Unlock()
 	undoesSize := func(h *openHandle) bool {
 		isOwn := h.opener == caller.Actor || h.authors.includes(Caller{Actor: caller.Actor})
-		return h != f.handle && isOwn && h.hasChanges() && h.Kind() != handle.Appended && h.Copy() == nil &&
-			!h.IsTruncatedAway() && h.Size() != size
+		return h != f.handle && isOwn && h.IsWritable() && h.hasChanges() && h.Kind() != handle.Appended &&
+			h.Copy() == nil && !h.IsTruncatedAway() && h.Size() != size
 	}
 	for _, h := range f.handle.inode.listWriters(undoesSize) {
 		changeErr := h.change(caller, span{offset: size}, func() error {
