@@ -13,7 +13,7 @@ import (
 )
 
 // A process can use the mounts of several users, so each reads the registries of root and the mirrors of the others.
-// It does not trust a mirror: it never maps or changes one, bounds its size, and applies it only to the processes of its
+// It does not trust a mirror: it never maps one, bounds its size, and applies it only to the processes of its
 // owner. No mount can announce its start to another user's, so they are listed once per collectionInterval.
 
 const (

@@ -33,7 +33,7 @@ func (s *server) checkOtherMappings(input *fuse.ReadIn, target *node, filler *se
 	return nil
 }
 
-// mayBeMapped reports whether the caller of input or opener maps the requested pages of the file with the st_ino number,
+// mayBeMapped reports whether the caller of input or opener maps the requested pages of the st_ino number,
 // apart from the mapping whose fault input is. /proc does not say through which description.
 func mayBeMapped(input *fuse.ReadIn, number uint64, opener caller.Thread) bool {
 	thread := getThread(&input.InHeader)
