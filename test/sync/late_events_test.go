@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
+	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
 
 // runWithStalledFeed delivers the events of action after its end.
@@ -111,4 +113,30 @@ func TestFileLosesOnlyToAPutAndDeleteThatFollowItsCreation(t *testing.T) {
 		f.WaitForObject("earlier", "file")
 	})
 	f.WaitForTree(e2e.Tree{"earlier": "file", "later.conflict": "file"})
+}
+
+func TestFileThatIsCreatedDuringAnOutageLosesToALaterPutAndDelete(t *testing.T) {
+	f := e2e.StartMinimalCluster(t)
+	runWithStalledFeed(f, func() {
+		stalledFeed := control.FeedFaults{Stalled: true}
+		outage := control.Rule{Action: control.Disconnect, AccessKeys: []string{f.Cluster.Gateways[0].AccessKey}}
+		f.SetStoreFaults(control.Faults{Feed: stalledFeed, Rules: []control.Rule{outage}})
+		f.WaitForClusterProblem("has no contact")
+		opened := make(chan *fileagent.File, 1)
+		go func() {
+			file, err := f.Hosts[0].Open("document", os.O_WRONLY|os.O_CREATE)
+			assert.NoError(t, err)
+			opened <- file
+		}()
+		time.Sleep(time.Second / 2) // A create that starts after the outage has the same result.
+		f.SetStoreFaults(control.Faults{Feed: stalledFeed})
+		file := <-opened
+		require.NotNil(t, file)
+		_, err := file.Write([]byte("file"))
+		require.NoError(t, err)
+		f.PutObject("document", "object")
+		f.DeleteObject("document")
+		require.NoError(t, file.Close())
+	})
+	f.WaitForTree(e2e.Tree{"document.conflict": "file"})
 }

@@ -27,8 +27,8 @@ func (c *call) checkTarget(ctx context.Context, target engine.Target) *namespace
 	} else {
 		_, err = c.getDirectory(ctx, origin, id)
 	}
-	if err != nil || checkWritable(c.identity) != nil { // The mutation reports a refusal.
-		return nil
+	if err != nil || checkWritable(c.identity) != nil { // The mutation reports a refusal, but can outlast a timeout.
+		return engine.NewFailedCheck(c.Syncer.GetStoreTime())
 	}
 	return c.Syncer.CheckTarget(ctx, target)
 }

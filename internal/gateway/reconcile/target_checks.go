@@ -11,7 +11,7 @@ import (
 // CheckTarget implements mountserver.Syncer.
 func (s *Service) CheckTarget(ctx context.Context, target engine.Target) *namespace.TargetCheck {
 	if s.health.IsBucketUnreachable() { // The admission of the change waits for the bucket.
-		return nil
+		return engine.NewFailedCheck(s.bucket.GetTime())
 	}
 	check, err := s.engine.CheckTarget(ctx, target)
 	if err != nil {

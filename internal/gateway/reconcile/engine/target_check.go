@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,8 +19,12 @@ import (
 // A create, a link and a rename start from the bucket's current state of their new key, with one request. So a change
 // that has returned earlier is no race, however late its event is. See journal/bugs/create-ignored-earlier-put.md.
 
-// maxTargetVersionCount is the length of the one page of versions that the rename of a directory lists.
-const maxTargetVersionCount = 1000
+const (
+	// maxTargetVersionCount is the length of the one page of versions that the rename of a directory lists.
+	maxTargetVersionCount = 1000
+	// maxTargetMarkerCount bounds namespace.TargetCheck.Markers, which each directory of the moved tree stores.
+	maxTargetMarkerCount = 128
+)
 
 // Target is a name that a call is about to give to a file or a directory.
 type Target struct {
@@ -81,26 +86,32 @@ func (e *Engine) readTargetState(
 }
 
 // CheckTarget imports the changes of the key of target that precede the call. It returns nil if that name has no key.
-// If a request fails, the error comes with a check that counts each change since the current second as a race.
+// An error comes with the result of NewFailedCheck.
 func (e *Engine) CheckTarget(ctx context.Context, target Target) (*namespace.TargetCheck, error) {
 	var err error
+	failedCheck := NewFailedCheck(e.Store.GetTime())
 	directory := target.Directory
 	if directory == nil {
 		directory, err = e.GetCurrentDirectory(ctx, target.Location.Directory)
 	}
 	if err != nil {
-		return nil, err
+		return failedCheck, err
 	}
 	key := directory.GetKey(target.Location.Name, model.KindFile)
 	if len(key) > directory.KeyLimit || IsReserved(key) || !keymap.IsCanonical(target.Location.Name) {
 		return nil, nil
 	}
-	minTime := e.Store.GetTime().Truncate(namespace.WriteTimeResolution).UnixNano()
 	check, err := e.checkTargetKey(ctx, target, directory, key)
 	if err != nil {
-		check = &namespace.TargetCheck{KeyHash: xxhash.Sum64String(key), MinTime: minTime}
+		check, failedCheck.KeyHash = failedCheck, xxhash.Sum64String(key)
 	}
 	return check, err
+}
+
+// NewFailedCheck returns a check that counts each change since the second of storeTime as a race. storeTime is a result
+// of Store.GetTime.
+func NewFailedCheck(storeTime time.Time) *namespace.TargetCheck {
+	return &namespace.TargetCheck{MinTime: storeTime.Truncate(namespace.WriteTimeResolution).UnixNano()}
 }
 
 func (e *Engine) checkTargetKey(
@@ -157,20 +168,38 @@ func (e *Engine) precedesChange(object *bucket.Object, file *model.Stat) bool {
 	return objectAge > time.Since(time.Unix(0, file.ChangeTime))
 }
 
-// checkTargetPrefix returns the check for the keys that the rename of a directory creates below prefix.
+// checkTargetPrefix returns the check for the keys that the rename of a directory creates below prefix. The store's
+// times have whole seconds, so it names the delete markers of the current one.
 func (e *Engine) checkTargetPrefix(ctx context.Context, prefix string) (*namespace.TargetCheck, error) {
+	check := NewFailedCheck(e.Store.GetTime())
 	page, err := e.Store.ListVersions(ctx, bucket.VersionsRequest{Prefix: prefix, Limit: maxTargetVersionCount})
 	if err != nil {
 		return nil, err
 	}
-	check := &namespace.TargetCheck{MinTime: 1}
+	newestTime, isComplete, lastKey := int64(0), !page.IsTruncated, ""
 	for index := range page.Versions {
-		if version := &page.Versions[index]; version.IsDeleteMarker {
-			check.MinTime = max(check.MinTime, version.LastModified.UnixNano()+1)
+		version := &page.Versions[index]
+		if !version.IsDeleteMarker {
+			continue
+		}
+		newestTime = max(newestTime, version.LastModified.UnixNano())
+		switch {
+		case version.LastModified.UnixNano() < check.MinTime, version.Key == lastKey:
+		case len(check.Markers) == maxTargetMarkerCount,
+			index+1 < len(page.Versions) && page.Versions[index+1].Key == version.Key &&
+				page.Versions[index+1].LastModified.UnixNano() < check.MinTime:
+			isComplete = false
+		default:
+			lastKey = version.Key
+			check.Markers = append(check.Markers, namespace.TargetMarker{
+				KeyHash: xxhash.Sum64String(version.Key), VersionHash: xxhash.Sum64String(string(version.Version)),
+			})
 		}
 	}
-	if page.IsTruncated {
-		check.MinTime = GetFutureWriteTime(e.Store.GetTime())
+	if isComplete { // This bound also holds if the store's clock steps back.
+		check.MinTime = min(check.MinTime, newestTime+1)
+	} else {
+		check.UnorderedTime = GetFutureWriteTime(e.Store.GetTime())
 	}
 	return check, nil
 }
@@ -258,7 +287,7 @@ func (e *Engine) readCheckedFile(ctx context.Context, key string) (*namespace.Ex
 // findDeletedWrite returns the version that an object client has deleted after check, if record knows neither change,
 // and every version above them. Otherwise it returns nil.
 func findDeletedWrite(history []historyItem, record *keytable.Record, check *namespace.TargetCheck) *historyItem {
-	hasLaterMarker := false
+	var laterMarker *historyItem
 	for index := range history {
 		item := &history[index]
 		isChecked := xxhash.Sum64String(string(item.ID)) == check.VersionHash
@@ -268,10 +297,13 @@ func findDeletedWrite(history []historyItem, record *keytable.Record, check *nam
 		case item.isMarker && (isChecked || isKnown || item.writeTime.UnixNano() < check.MinTime):
 			return nil
 		case item.isMarker:
-			hasLaterMarker = true
-		case hasLaterMarker && !isKnown:
+			laterMarker = cmp.Or(laterMarker, item)
+		case laterMarker != nil && !isKnown:
+			if laterMarker.writeTime.UnixNano() < check.UnorderedTime && item.writeTime.UnixNano() < check.MinTime {
+				return nil // as after a recursive delete that has made room for the rename
+			}
 			return item
-		case hasLaterMarker || isChecked || !isKnown:
+		case laterMarker != nil || isChecked || !isKnown:
 			return nil
 		}
 	}

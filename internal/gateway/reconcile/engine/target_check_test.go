@@ -60,18 +60,21 @@ func formatOrdinaryFiles(tree map[string]string) string {
 func TestSequentialCallsGiveTheResultOfTheirOrderUnderLateEvents(t *testing.T) {
 	const scheduleCount = 150
 	for program, results := range map[string][]string{
-		"PUT d/a; DELETE d/a; rename d e":             {""},
-		"DELETE d/a; PUT d/a; rename d e":             {"e/a=2", "d/a=2"},
-		"DELETE d/a; PUT d/a; rename d/a b":           {"b=2", "d/a=2"},
-		"PUT d/s/n; DELETE d/s/n; rename d e":         {"e/a=1"},
-		"PUT d/n; DELETE d/n; rename d e; rename e f": {"f/a=1"},
-		"save d/a; DELETE d/a; rename d e":            {""},
-		"save d/a; DELETE d/a; rename d/a b":          {""},
-		"rename d e; PUT d/a; DELETE d/a":             {"e/a=1"},
-		"rename d e; PUT e/a; DELETE e/a":             {""},
-		"PUT d/a; rename d e; DELETE d/a":             {"e/a=1", "e/a=2", ""},
-		"save n; PUT n; DELETE n":                     {"d/a=1"},
-		"save n; save n; PUT n; DELETE n":             {"d/a=1"},
+		"PUT d/a; DELETE d/a; rename d e":                      {""},
+		"DELETE d/a; PUT d/a; rename d e":                      {"e/a=2", "d/a=2"},
+		"DELETE d/a; PUT d/a; rename d/a b":                    {"b=2", "d/a=2"},
+		"PUT d/s/n; DELETE d/s/n; rename d e":                  {"e/a=1"},
+		"PUT d/n; DELETE d/n; rename d e; rename e f":          {"f/a=1"},
+		"save d/a; DELETE d/a; rename d e":                     {""},
+		"save d/a; DELETE d/a; rename d/a b":                   {""},
+		"rename d e; PUT d/a; DELETE d/a":                      {"e/a=1"},
+		"rename d e; PUT e/a; DELETE e/a":                      {""},
+		"PUT e/a; DELETE e/a; rename d e":                      {"e/a=1"},
+		"PUT e/a; DELETE e/a; rename d e; PUT e/a; DELETE e/a": {""},
+		"PUT e/b; DELETE e/b; rename d e; PUT e/a; DELETE e/a": {""},
+		"PUT d/a; rename d e; DELETE d/a":                      {"e/a=1", "e/a=2", ""},
+		"save n; PUT n; DELETE n":                              {"d/a=1"},
+		"save n; save n; PUT n; DELETE n":                      {"d/a=1"},
 		// An export can hide the delete from the check of the second open.
 		"save n; PUT n; DELETE n; save n":     {"d/a=1 n=4", "d/a=1"},
 		"rename d/a n; PUT n; DELETE n":       {""},
@@ -123,4 +126,19 @@ func TestConflictCopyLosesToAPutAndDeleteBeforeItsExport(t *testing.T) {
 	w.runUntilIdle("save a", "PUT a")
 	requireConvergedObjects(t, w, "a=3 a.conflict=2")
 	require.NotContains(t, w.readBucket(), deletedKey)
+}
+
+// The model's pages have 3 versions, and its clock stays within one second until a wait.
+func TestRenameToALargePrefixLosesOnlyToLaterPutsAndDeletes(t *testing.T) {
+	const setup = "import .; PUT d/z; PUT e/a; DELETE e/a; PUT e/b; DELETE e/b"
+	for program, expected := range map[string]string{
+		"wait .; rename d e; PUT e/z; DELETE e/z": "e/z.conflict=1",
+		"PUT e/z; wait .; DELETE e/z; rename d e": "e/z=1",
+	} {
+		w := newWorld(settings{checksNames: true, hasSequentialUsers: true})
+		w.runSetup(parseProgram(setup)...)
+		w.usersFirst = true
+		w.runUntilIdle(parseProgram(program)...)
+		requireConvergedObjects(t, w, expected)
+	}
 }

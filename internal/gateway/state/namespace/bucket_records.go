@@ -115,6 +115,9 @@ type DirectoryMove struct {
 	RenameTime int64
 	// MinTargetTime, if not 0, is the TargetCheck.MinTime of each new key.
 	MinTargetTime int64
+	// UnorderedTargetTime and TargetMarkers are the UnorderedTime and Markers of the same check.
+	UnorderedTargetTime int64
+	TargetMarkers       []TargetMarker
 }
 
 // FormerFile is what a name keeps of the file that a program has unlinked or renamed away.

@@ -107,8 +107,8 @@ func (z *DirectoryList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectoryMove) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Stamp.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stamp")
@@ -117,6 +117,15 @@ func (z *DirectoryMove) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasUnreportedReads)
 	o = msgp.AppendInt64(o, z.RenameTime)
 	o = msgp.AppendInt64(o, z.MinTargetTime)
+	o = msgp.AppendInt64(o, z.UnorderedTargetTime)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.TargetMarkers)))
+	for za0001 := range z.TargetMarkers {
+		o, err = z.TargetMarkers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TargetMarkers", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -161,6 +170,35 @@ func (z *DirectoryMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnorderedTargetTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnorderedTargetTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TargetMarkers")
+			return
+		}
+		if cap(z.TargetMarkers) >= int(zb0002) {
+			z.TargetMarkers = (z.TargetMarkers)[:zb0002]
+		} else {
+			z.TargetMarkers = make([]TargetMarker, zb0002)
+		}
+		for za0001 := range z.TargetMarkers {
+			bts, err = z.TargetMarkers[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TargetMarkers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -175,7 +213,10 @@ func (z *DirectoryMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirectoryMove) Msgsize() (s int) {
-	s = 1 + z.Stamp.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Stamp.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.TargetMarkers {
+		s += z.TargetMarkers[za0001].Msgsize()
+	}
 	return
 }
 

@@ -22,8 +22,8 @@ func (e *Entry) recordDirectoryMove(txn *statemachine.Txn, parent *Directory, co
 	move := &DirectoryMove{Stamp: *makeStamp(txn), HasUnreportedReads: command.Request.HasUnreportedReads}
 	if txn.ClusterVersion >= 5 {
 		move.RenameTime = command.RenameTime
-		if command.TargetCheck != nil {
-			move.MinTargetTime = command.TargetCheck.MinTime
+		if check := command.TargetCheck; check != nil {
+			move.MinTargetTime, move.UnorderedTargetTime, move.TargetMarkers = check.MinTime, check.UnorderedTime, check.Markers
 		}
 	}
 	if parent.Sync.IsMovePending {
@@ -45,6 +45,7 @@ func (d *Directory) StartMove(update *PrefixUpdate) {
 		move = &DirectoryMove{
 			Stamp: d.Sync.Move.Stamp, HasUnreportedReads: move.HasUnreportedReads || d.Sync.Move.HasUnreportedReads,
 			RenameTime: cmp.Or(d.Sync.Move.RenameTime, move.RenameTime), MinTargetTime: move.MinTargetTime,
+			UnorderedTargetTime: move.UnorderedTargetTime, TargetMarkers: move.TargetMarkers,
 		}
 	} else {
 		d.Sync.FormerPrefix = d.Prefix

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *TargetCheck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.KeyHash)
 	o = msgp.AppendUint64(o, z.VersionHash)
 	o = msgp.AppendInt64(o, z.MinTime)
@@ -18,6 +18,14 @@ func (z *TargetCheck) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
 		return
+	}
+	o = msgp.AppendInt64(o, z.UnorderedTime)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Markers)))
+	for za0001 := range z.Markers {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Markers[za0001].KeyHash)
+		o = msgp.AppendUint64(o, z.Markers[za0001].VersionHash)
 	}
 	return
 }
@@ -63,6 +71,61 @@ func (z *TargetCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnorderedTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnorderedTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Markers")
+			return
+		}
+		if cap(z.Markers) >= int(zb0002) {
+			z.Markers = (z.Markers)[:zb0002]
+		} else {
+			z.Markers = make([]TargetMarker, zb0002)
+		}
+		for za0001 := range z.Markers {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Markers", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Markers[za0001].KeyHash, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Markers", za0001, "KeyHash")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Markers[za0001].VersionHash, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Markers", za0001, "VersionHash")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -77,6 +140,59 @@ func (z *TargetCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TargetCheck) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + z.Revision.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + z.Revision.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Markers) * (21 + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TargetMarker) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.KeyHash)
+	o = msgp.AppendUint64(o, z.VersionHash)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TargetMarker) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.KeyHash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.VersionHash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VersionHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TargetMarker) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
