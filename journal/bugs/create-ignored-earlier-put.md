@@ -12,7 +12,7 @@
   If the HEAD finds an unknown delete marker, the call also waits for the key's running import, which can still commit the deleted PUT. That wait sends no request to the store.
 - **Remaining:** the store's times have whole seconds. A PUT that came up to 2 s before a temporary file's creation, and is not imported by then, still defeats its rename. After a check has failed for 3 s, the call proceeds and an earlier change counts as a race.
   If the delete's event is lost, or follows a later save of the exported file, the file keeps its name.
-  A PUT and a delete have no effect within 2 s of a rename to a prefix with over 1,000 versions, or after a call that found the bucket unreachable.
+  [A later fix](unordered-delete-restored-a-key.md) covers a large prefix and an unreachable bucket.
   Until the event of a delete arrives, the kernel answers an exclusive create or a link with `EEXIST` from its lookup. A check there would add a HEAD to each attempt at a contended lock file, with the directory locked.
 
 | Option | Result |

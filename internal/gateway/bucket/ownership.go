@@ -31,6 +31,8 @@ type Ownership struct {
 	State OwnershipState
 	// ReadTime is the clock.Now() at the start of that read, or 0.
 	ReadTime time.Duration
+	// FormerWriteBound exceeds the store's time of each export of a former owner. It is zero if the bucket has had none.
+	FormerWriteBound time.Time
 	// Refusal explains each state but OwnershipUnknown and OwnershipHeld.
 	Refusal error
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
@@ -26,6 +27,8 @@ type storedRecord struct {
 	*record
 	// current is the current version of RecordKey. It is zero if there is none.
 	current model.ObjectRef
+	// writeTime is that of current on the store's clock, or the time of the read. No transfer is later.
+	writeTime time.Time
 	// needsRewrite says that an object client has deleted or overwritten the object. The record is then
 	// that of the latest valid version, so that such an accident transfers nothing.
 	needsRewrite bool
@@ -51,7 +54,15 @@ func readRecord(
 	if err != nil {
 		return nil, err
 	}
-	return findLatestRecord(ctx, root, current, known)
+	latest, err := findLatestRecord(ctx, root, current, known)
+	if err != nil {
+		return nil, err
+	}
+	latest.writeTime = root.GetTime()
+	if object != nil {
+		latest.writeTime = object.LastModified
+	}
+	return latest, nil
 }
 
 // readVersion returns nil if the body of version is no record.

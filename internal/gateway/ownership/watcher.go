@@ -154,6 +154,9 @@ func (w *Watcher) refreshRecord(ctx context.Context, own claim) (*storedRecord, 
 	} else if readTime > previous.ReadTime {
 		ownership := w.assessRecord(stored, own)
 		ownership.ReadTime, w.latest = readTime, stored
+		if len(stored.FormerClusters) > 0 {
+			ownership.FormerWriteBound = stored.writeTime.Add(bucket.MaxContactAge + bucket.WriteLifetime)
+		}
 		w.config.Bucket.SetOwnership(ownership)
 		logStateChange(previous, ownership)
 	}

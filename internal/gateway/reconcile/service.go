@@ -130,6 +130,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.engine.PrefetchForReader = dependencies.Content.PrefetchForReader
 	s.engine.UsedNames, s.engine.HasCreatedVersion = &s.usedNames, s.ownVersions.hasVersion
 	s.engine.ComparedDirectories = engine.NewComparedDirectories()
+	s.engine.GetFormerWriteBound = func() time.Time { return s.bucket.GetOwnership().FormerWriteBound }
 	s.engine.RecordHandled = s.importedVersions.addVersions
 	s.store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, newUploadMonitor(s))
 	s.engine.Store, s.peerCopies = s.store, peercopy.New(node.ID(), node.Router(), node.Mux(), dependencies.Content.Upload)

@@ -211,6 +211,12 @@ func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySumm
 	batch := &bucketsync.MetadataBatch{Entries: make([]namespace.Metadata, len(entries))}
 	err = e.runConcurrently(ctx, len(entries), metadataConcurrency, func(ctx context.Context, index int) (err error) {
 		metadata := &batch.Entries[index]
+		if entries[index].Sync.HasUnreadPredecessor {
+			_, err = e.adoptFormerSave(ctx, objects[index])
+		}
+		if err != nil {
+			return err
+		}
 		if IsUnverified(&entries[index]) {
 			*metadata, err = e.describeUnverified(ctx, &entries[index], objects[index])
 			return err

@@ -92,6 +92,8 @@ type Engine struct {
 	HasCreatedVersion func(key string, version model.VersionID) bool
 	// FormerOwner may be nil.
 	FormerOwner FormerOwner
+	// GetFormerWriteBound, if not nil, returns bucket.Ownership.FormerWriteBound.
+	GetFormerWriteBound func() time.Time
 	// GenerateNonce returns a number that no other export has used.
 	GenerateNonce func() uint64
 	// CoveredPrefixes, if not nil, remembers prefixes whose events are imported.

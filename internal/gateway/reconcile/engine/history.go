@@ -274,7 +274,9 @@ func (e *Engine) isShadowedBy(
 	ctx context.Context, state keyState, above historyItem, suspect keytable.Version,
 ) (bool, error) {
 	if above.isMarker {
-		if state.Record.History.FindBurial(above.ID, suspect.ID) != nil {
+		history := state.Record.History
+		if history.FindBurial(above.ID, suspect.ID) != nil ||
+			isMultipartETag(suspect.ETag) && history.MayHaveForgottenMarker(above.ID) {
 			return true, nil
 		}
 		return e.canLateDeleteShadow(ctx, state, above.ID, suspect)

@@ -187,6 +187,9 @@ func (e *Engine) importChange(
 	if request.IsRacing && state.Record.IsUnreferenced() { // the gateway meant to remove the base
 		return e.advanceRecord(ctx, state, keytable.Transition{Import: request})
 	}
+	if err := e.adoptFormerSaveBeforeImport(ctx, state, object, request); err != nil {
+		return err
+	}
 	if err := e.checkRaceWindow(ctx, &state, object, request); err != nil {
 		return err
 	}

@@ -37,6 +37,7 @@ var (
 func newRegistry() *statemachine.Registry {
 	registry := statemachine.NewRegistry()
 	state.Register(registry)
+	keytable.RegisterRecovery(registry)
 	return registry
 }
 

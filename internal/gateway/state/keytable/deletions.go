@@ -23,6 +23,12 @@ func (h *History) HasMarker(marker model.VersionID) bool {
 	return slices.ContainsFunc(h.Deletions, func(deletion Deletion) bool { return deletion.Marker == hash })
 }
 
+// MayHaveForgottenMarker reports whether marker can be that of a deletion which the list has dropped early.
+func (h *History) MayHaveForgottenMarker(marker model.VersionID) bool {
+	return slices.ContainsFunc(h.Deletions, func(deletion Deletion) bool { return deletion.FollowsGap }) &&
+		!h.HasMarker(marker)
+}
+
 // IsDeleteOf reports whether the gateway meant to delete version.
 func (d *Deletion) IsDeleteOf(version model.VersionID) bool {
 	return d.Replaced == hashVersion(version)
@@ -36,6 +42,7 @@ func (h *History) addDeletion(txn *statemachine.Txn, deletion Deletion) {
 	}
 	if len(h.Deletions) > maxDeletionCount { // The oldest serve the longest upload, and the newest the recent ones.
 		h.Deletions = slices.Delete(h.Deletions, maxDeletionCount/2, maxDeletionCount/2+1)
+		h.Deletions[maxDeletionCount/2].FollowsGap = txn.ClusterVersion >= 5
 	}
 }
 

@@ -195,6 +195,8 @@ type Deletion struct {
 	IsInferred bool
 	// Generation is that of the delete, or of the last upload of the key that was seen in progress.
 	Generation uint64
+	// FollowsGap means that the list has dropped the deletion before this one to stay within its bound.
+	FollowsGap bool
 }
 
 // AbandonedWrite is a write that the key no longer waits for.

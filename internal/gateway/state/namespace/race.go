@@ -302,17 +302,22 @@ func putVacantWrite(txn *statemachine.Txn, directory *Directory, name string, wr
 func getVacantWrite(reader kv.Reader, directory *Directory, location model.Location) *ObjectWrite {
 	if value := findVacantRecord(reader, directory.Sync.VacantWriteEra, directory.getVacantWriteOwner(),
 		location.Name); value != nil {
-		write := kv.DecodeRecord[ObjectWrite](value)
-		// The removed directory no longer protects it.
-		if directory.Sync.VacantWriteOwner != 0 && write.Directory != directory.ID {
-			for element := write; element != nil; element = element.Vacated {
-				element.Attributes.Mode &= 0o700
-				element.NeedsMetadata = false
-			}
-		}
-		return write
+		return decodeVacantWrite(directory, value)
 	}
 	return nil
+}
+
+// decodeVacantWrite decodes a row of directory, or of the removed one that had its prefix.
+func decodeVacantWrite(directory *Directory, value []byte) *ObjectWrite {
+	write := kv.DecodeRecord[ObjectWrite](value)
+	// The removed directory no longer protects it.
+	if directory.Sync.VacantWriteOwner != 0 && write.Directory != directory.ID {
+		for element := write; element != nil; element = element.Vacated {
+			element.Attributes.Mode &= 0o700
+			element.NeedsMetadata = false
+		}
+	}
+	return write
 }
 
 // findVacantRecord searches the eras up to lastEra that are in force.

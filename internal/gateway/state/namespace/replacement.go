@@ -146,6 +146,9 @@ func preserveReplacedContent(
 	for _, v := range r.listVictims(txn, directory, location, entry, lastWrite) {
 		r.preserveVictim(txn, directory, location.Name, v)
 	}
+	if r.action != actionUnlink || entry.hasOnlyNameOfImportedBytes() && entry.isLastImport(lastWrite) {
+		r.retainOverflowWrites(txn, directory, location.Name, entry, lastWrite)
+	}
 }
 
 func (r *replacement) preserveVictim(txn *statemachine.Txn, directory *Directory, name string, v victim) {

@@ -2,6 +2,7 @@ package namespace_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -268,18 +269,41 @@ func TestStepOfTheWallClockDoesNotEndTheMemoryOfAnUnlinkedPut(t *testing.T) {
 	require.Equal(t, []string{"conflict unseen-object", "conflict unseen-object"}, h.listCopies())
 }
 
-// See journal/bugs/bounded-memory-of-races.md.
-func TestKnownBugStaleWriterGetsCopiesOfOnlyFourRemovedPuts(t *testing.T) {
-	const putCount = 5
-	h := newRaceHost(t, 5)
+// removePuts imports and unlinks putCount PUTs of document. It returns what a process has read of the last.
+func (h *host) removePuts(putCount int) (read protocol.LastRead) {
 	for range putCount {
 		h.importObject(0)
-		h.unlinkDocument(protocol.LastRead{})
+		read = protocol.LastRead{Exists: true, ImportIndex: h.getDocument().Stat.ImportIndex}
+		h.unlinkDocument(read)
 		h.importDocument("", keytable.Import{}) // the gateway's delete
 	}
-	creation := protocol.CreateRequest{ID: h.newID(), Location: document, Kind: model.KindFile}
-	creation.LastRead.Exists = true
+	return read
+}
+
+func (h *host) createDocumentAfter(read protocol.LastRead) {
+	creation := protocol.CreateRequest{ID: h.newID(), Location: document, Kind: model.KindFile, LastRead: read}
 	_, err := runMutation(h, namespace.Create, namespace.CreateCommand{Request: creation})
-	require.NoError(t, err)
+	require.NoError(h.t, err)
+}
+
+func TestStaleWriterGetsACopyOfEachRemovedPutSinceItsRead(t *testing.T) {
+	conflicts := slices.Repeat([]string{"conflict unseen-object"}, 4)
+	retained := slices.Repeat([]string{"retained unread-object"}, 3)
+	for clusterVersion, expected := range map[int][]string{4: conflicts, 5: slices.Concat(conflicts, retained)} {
+		h := newRaceHost(t, clusterVersion)
+		read := h.removePuts(6)
+		h.removePuts(7)
+		require.Empty(t, h.listCopies(), "a process that reads each PUT causes no copy")
+		h.createDocumentAfter(read)
+		require.Equal(t, expected, h.listCopies(), "cluster version %d", clusterVersion)
+	}
+}
+
+// See journal/bugs/bounded-memory-of-races.md.
+func TestKnownBugStaleWriterGetsABoundedNumberOfCopies(t *testing.T) {
+	const putCount = 4 + 1024 + 1
+	h := newRaceHost(t, 5)
+	h.removePuts(putCount)
+	h.createDocumentAfter(protocol.LastRead{Exists: true})
 	require.Len(t, h.listCopies(), putCount-1, "the known bug did not show")
 }

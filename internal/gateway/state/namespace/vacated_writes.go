@@ -2,18 +2,26 @@ package namespace
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
 // An object write to a key that a file program has vacated does not replace the previous object write, whose bytes
-// can be only in a backup file. So the name remembers both, as a list of ObjectWrite.Vacated.
+// can be only in a backup file. So the name remembers both, as a list of ObjectWrite.Vacated. A write that leaves
+// that list gets a row of tableVacantWrite, so that the entry stays small.
 
 const (
 	// maxVacatedWriteCount bounds the length of that list.
 	maxVacatedWriteCount = 3
+	// maxOverflowWriteCount bounds the rows that one command examines.
+	maxOverflowWriteCount = 1024
+	// overflowInfix follows the name in those rows, and precedes the inverted Stamp.Index, so the newest comes first.
+	overflowInfix = "/\x00"
 	// An unlink is part of a save only if the replacement follows at once. A backup can last as long as an editing
 	// session.
 	unlinkedWriteLifetime = 5 * time.Second
@@ -56,14 +64,56 @@ func FindVacatedWrites(
 	if write != nil && replacesObject {
 		write = write.Vacated
 	}
-	for next, count := &first, 0; write != nil && count < maxVacatedWriteCount; write = write.Vacated {
-		if write.Object != nil && !write.IsExport && write.isRemembered(txn) {
-			element := *write
-			element.Vacated = nil
+	for next, count := &first, 0; write != nil; write = write.Vacated {
+		if write.Object == nil || write.IsExport || !write.isRemembered(txn) {
+			continue
+		}
+		element := *write
+		element.Vacated = nil
+		if count < maxVacatedWriteCount {
 			*next, next, count = &element, &element.Vacated, count+1
+		} else if txn.ClusterVersion >= 5 && !element.IsRetained {
+			putVacantWrite(txn, directory, formatOverflowName(location.Name, &element), &element)
 		}
 	}
 	return first
+}
+
+func formatOverflowName(name string, write *ObjectWrite) string {
+	return fmt.Sprintf("%s%s%016x", name, overflowInfix, ^write.Stamp.Index)
+}
+
+// retainOverflowWrites makes a retained copy of each write that has left the list of lastWrite, which may be nil, if r
+// would have made any copy of it.
+func (r *replacement) retainOverflowWrites(
+	txn *statemachine.Txn, directory *Directory, name string, entry *Entry, lastWrite *ObjectWrite,
+) {
+	if txn.ClusterVersion < 5 || lastWrite == nil || lastWrite.Vacated == nil && !lastWrite.followsRead(r.read) {
+		return
+	}
+	var rowKeys [][]byte
+	var victims []victim
+	needsMore := true
+	for era := directory.Sync.VacantWriteEra; needsMore && era > 0 && era+1 >= getEra(txn); era-- {
+		prefix := makeVacantWriteKey(era, directory.getVacantWriteOwner(), name+overflowInfix)
+		kv.ScanPrefix(txn, prefix, func(key, value []byte) bool {
+			if isObjectCopy := key[len(key)-1] == '.'; isObjectCopy {
+				return true
+			}
+			older := victim{decodeVacantWrite(directory, value), entry, roleVacatedWrite}
+			if needsMore = judgeReplacement(txn, r, older) != verdictReplace; needsMore { // Older ones have that verdict too.
+				rowKeys, victims = append(rowKeys, slices.Clone(key)), append(victims, older)
+				needsMore = len(victims) < maxOverflowWriteCount
+			}
+			return needsMore
+		})
+	}
+	for index, older := range victims {
+		if older.write.isRemembered(txn) {
+			older.makeRetainedCopy(txn, directory, name, r)
+		}
+		txn.Delete(rowKeys[index])
+	}
 }
 
 // getLastObjectWrite returns the last object write of location, or nil. entry is the one there, or nil.
