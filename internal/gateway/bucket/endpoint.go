@@ -46,7 +46,7 @@ type endpoint struct {
 	transfers   [TransferKindCount]transferState
 	hedgeLimit  *rate.Limiter
 
-	readLimiters [readLimiterCount]readLimiter
+	readLimiters [readLimiterCount]readLimiterPair
 
 	failingDownloads, failingListings failingReadTable
 	// failureBalance is that of Client.TakeFailureBalance.

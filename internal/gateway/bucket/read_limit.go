@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -148,8 +149,8 @@ type readSample struct {
 	outsideCount int
 }
 
-// getReadLimiter returns nil for a request that never waits. The reserved keys include the probes of health.
-func (e *endpoint) getReadLimiter(request *request) *readLimiter {
+// getReadLimiters returns nil for a request that never waits. The reserved keys include the probes of health.
+func (e *endpoint) getReadLimiters(request *request) *readLimiterPair {
 	method := request.operation.method
 	if method != http.MethodGet && method != http.MethodHead || strings.HasPrefix(request.subject, ReservedPrefix) {
 		return nil
@@ -163,12 +164,12 @@ func (e *endpoint) getReadLimiter(request *request) *readLimiter {
 func (e *endpoint) sendLimited(
 	ctx context.Context, request *request, timeout time.Duration,
 ) (_ *response, isContended bool, err error) {
-	limiter := e.getReadLimiter(request)
-	if limiter == nil {
+	limiters := e.getReadLimiters(request)
+	if limiters == nil {
 		response, err := e.sendHedged(ctx, request, timeout)
 		return response, false, err
 	}
-	queue, err := limiter.awaitPermit(ctx, request.subject)
+	limiter, queue, err := limiters.awaitPermit(ctx, request.subject)
 	if err != nil {
 		return nil, false, newTransportError(request, false, err)
 	}
@@ -179,6 +180,7 @@ func (e *endpoint) sendLimited(
 	startTime := time.Now()
 	response, err := e.sendHedged(ctx, request, timeout)
 	isSlow := request.operation == headObject && time.Since(startTime) > hedgeDelay
+	limiters.prefixes.recordResult(request.subject, isThrottling(err))
 	isContended = limiter.recordResult(request.subject, isThrottling(err), isSlow)
 	limiter.releasePermit(queue)
 	return response, isContended, err
@@ -193,9 +195,11 @@ func isThrottling(err error) bool {
 // errScopeRefused frees a worker for other keys. At minReadRate, those of one scope would occupy its whole pool.
 var errScopeRefused = errors.New("the store throttles nearly all reads of this prefix")
 
-// awaitPermit returns the argument of releasePermit. It fails with errScopeRefused or if ctx ends, and then uses no
-// permit.
-func (l *readLimiter) awaitPermit(ctx context.Context, key string) (*readQueue, error) {
+var errOtherLimiter = errors.New("the key has moved to another read limiter")
+
+// awaitPermit returns the argument of releasePermit. It fails with errScopeRefused, if ctx ends, or with
+// errOtherLimiter once isSelected is false. Then it uses no permit.
+func (l *readLimiter) awaitPermit(ctx context.Context, key string, isSelected func() bool) (*readQueue, error) {
 	if !l.isRunning.Load() {
 		return nil, nil
 	}
@@ -219,9 +223,15 @@ func (l *readLimiter) awaitPermit(ctx context.Context, key string) (*readQueue, 
 	if !isWaiting {
 		return queue, nil
 	}
-	select {
-	case <-granted:
-	case <-ctx.Done():
+	for isWaiting {
+		select {
+		case <-granted:
+			isWaiting = false
+		case <-ctx.Done():
+			isWaiting = false
+		case <-time.After(minRefusingTime):
+			isWaiting = isSelected()
+		}
 	}
 	readWaitSeconds.WithLabelValues(priorityNames[priority]).Add(time.Since(startTime).Seconds())
 	l.mutex.Lock()
@@ -231,7 +241,7 @@ func (l *readLimiter) awaitPermit(ctx context.Context, key string) (*readQueue, 
 		return queue, nil
 	default:
 		queue.waiters.Remove(waiter)
-		return nil, ctx.Err()
+		return nil, cmp.Or(ctx.Err(), errOtherLimiter)
 	}
 }
 

@@ -19,9 +19,9 @@ const simulatedLatency = 15 * time.Millisecond
 
 // readSimulation runs readers against one readLimiter, in the fake time of synctest.
 type readSimulation struct {
-	limiter readLimiter
-	readers sync.WaitGroup
-	ctx     context.Context
+	limiters readLimiterPair
+	readers  sync.WaitGroup
+	ctx      context.Context
 }
 
 type readCounts struct{ accepted, throttled atomic.Int64 }
@@ -34,7 +34,7 @@ func runReadSimulation(t *testing.T, run func(*testing.T, *readSimulation)) {
 		cancel()
 		simulation.readers.Wait()
 		time.Sleep(2 * readQuietTime)
-		require.False(t, simulation.limiter.isRunning.Load())
+		require.False(t, simulation.limiters.general.isRunning.Load() || simulation.limiters.refusing.isRunning.Load())
 	})
 }
 
@@ -47,7 +47,7 @@ func (s *readSimulation) startReaders(
 		s.readers.Go(func() {
 			time.Sleep(latency * time.Duration(index) / time.Duration(readerCount))
 			for key := fmt.Sprint(prefix, index); ctx.Err() == nil; {
-				queue, err := s.limiter.awaitPermit(ctx, key)
+				limiter, queue, err := s.limiters.awaitPermit(ctx, key)
 				if err != nil {
 					return
 				}
@@ -57,8 +57,9 @@ func (s *readSimulation) startReaders(
 					counter = &counts.accepted
 				}
 				counter.Add(1)
-				s.limiter.recordResult(key, counter == &counts.throttled, latency > hedgeDelay)
-				s.limiter.releasePermit(queue)
+				s.limiters.prefixes.recordResult(key, counter == &counts.throttled)
+				limiter.recordResult(key, counter == &counts.throttled, latency > hedgeDelay)
+				limiter.releasePermit(queue)
 			}
 		})
 	}
@@ -165,7 +166,7 @@ func TestReadWaitsForAPermitAndABareStatus503CountsAsThrottling(t *testing.T) {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	})
 	request := client.newRequest(headObject, "claims/a")
-	limiter := client.store.getReadLimiter(request)
+	limiter := &client.store.getReadLimiters(request).general
 	limiter.isRunning.Store(true) // No timer issues permits.
 	_, err := client.store.send(t.Context(), request)
 	require.True(t, isThrottling(err))
@@ -177,7 +178,7 @@ func TestReadWaitsForAPermitAndABareStatus503CountsAsThrottling(t *testing.T) {
 	_, err = client.store.send(ctx, request)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.Zero(t, limiter.queues[PriorityLookup].waiters.Len())
-	require.Nil(t, client.store.getReadLimiter(client.newRequest(headObject, transferProbeKey)))
+	require.Nil(t, client.store.getReadLimiters(client.newRequest(headObject, transferProbeKey)))
 }
 
 func TestImportDoesNotWaitForAPrefixThatAcceptsNoRead(t *testing.T) {
@@ -185,13 +186,30 @@ func TestImportDoesNotWaitForAPrefixThatAcceptsNoRead(t *testing.T) {
 		measureRates(s.startReaders(100, PriorityLookup, "claims/east/", simulatedLatency, func() bool { return false }))
 		startTime, refusedCount := time.Now(), 0
 		for range 100 {
-			queue, err := s.limiter.awaitPermit(WithReadPriority(s.ctx, PrioritySync), "claims/east/1")
-			if s.limiter.releasePermit(queue); err != nil {
+			limiter, queue, err := s.limiters.awaitPermit(WithReadPriority(s.ctx, PrioritySync), "claims/east/1")
+			if limiter.releasePermit(queue); err != nil {
 				require.ErrorIs(t, err, errScopeRefused)
 				refusedCount++
 			}
 		}
 		require.Greater(t, refusedCount, 90)
 		require.Zero(t, time.Since(startTime))
+	})
+}
+
+func TestPrefixesThatAcceptNoReadDoNotLimitTheirSiblings(t *testing.T) {
+	const readerCount = 20
+	runReadSimulation(t, func(t *testing.T, s *readSimulation) {
+		var isHealed atomic.Bool
+		east := s.startReaders(1000, PriorityLookup, "claims/east/", simulatedLatency, isHealed.Load)
+		west := s.startReaders(1000, PriorityLookup, "claims/west/", simulatedLatency, isHealed.Load)
+		north := s.startReaders(readerCount, PriorityLookup, "claims/north/", simulatedLatency, func() bool { return true })
+		accepted, throttled := measureRates(east, west, north)
+		t.Log(accepted, throttled)
+		require.InEpsilon(t, readerCount/simulatedLatency.Seconds(), accepted[2], 0.05)
+		require.Less(t, throttled[0]+throttled[1], 5.0*minReadRate)
+		isHealed.Store(true)
+		accepted, _ = measureRates(east)
+		require.Greater(t, accepted[0], 100.0*minReadRate)
 	})
 }
