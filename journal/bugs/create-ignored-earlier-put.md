@@ -13,7 +13,7 @@
 - **Remaining:** the store's times have whole seconds. A PUT that came up to 2 s before a temporary file's creation, and is not imported by then, still defeats its rename. After a check has failed for 3 s, the call proceeds and an earlier change counts as a race.
   If the delete's event is lost, or follows a later save of the exported file, the file keeps its name.
   [A later fix](unordered-delete-restored-a-key.md) covers a large prefix and an unreachable bucket.
-  Until the event of a delete arrives, the kernel answers an exclusive create or a link with `EEXIST` from its lookup. A check there would add a HEAD to each attempt at a contended lock file, with the directory locked.
+  [Another](exclusive-create-of-a-deleted-key.md) covers the `EEXIST` that the kernel answers from its lookup.
 
 | Option | Result |
 |---|---|
@@ -37,5 +37,5 @@ They now overlap it, which was not measured there. A host's kernel locks the dir
 - **Price:** at load 1, 10% of the 30,800 actions a second add a HEAD, which computes to $106 a day. One pair of runs of `bench claims --load 0.01` had $1.12 more for HEADs.
   With all fixes of races, it left 6 retained copies in 1,067 saves instead of 5 in 1,007.
 - **Tests:** `TestCreateStartsFromAPutWhoseEventIsLate`, `TestRenameAndLinkStartFromADeleteWhoseEventIsLate`, `TestFileLosesOnlyToAPutAndDeleteThatFollowItsCreation`,
-  `TestCreateWaitsForTheRunningImportOfADeletedPut`, `TestFileWithAFailedCheckLosesToALaterPutAndDelete`, `TestKnownBugExclusiveCreateFailsUntilTheEventOfADelete`,
+  `TestCreateWaitsForTheRunningImportOfADeletedPut`, `TestFileWithAFailedCheckLosesToALaterPutAndDelete`,
   `TestSequentialCallsGiveTheResultOfTheirOrderUnderLateEvents`, `TestRandomSchedulesWithChecksOfNamesKeepPromises`.

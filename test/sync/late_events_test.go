@@ -71,16 +71,36 @@ func TestCreateWaitsForTheRunningImportOfADeletedPut(t *testing.T) {
 	f.WaitForTree(e2e.Tree{"document": "file"})
 }
 
-// See journal/bugs/create-ignored-earlier-put.md.
-func TestKnownBugExclusiveCreateFailsUntilTheEventOfADelete(t *testing.T) {
+func TestExclusiveCreatesStartFromADeleteWhoseEventIsLate(t *testing.T) {
 	f := e2e.StartMinimalCluster(t)
-	f.ImportObject("lock", "object")
+	for _, key := range []string{"lock", "link", "symlink", "directory", "kept"} {
+		f.ImportObject(key, "object")
+	}
 	runWithStalledFeed(f, func() {
-		f.DeleteObject("lock")
-		_, err := f.Hosts[0].Open("lock", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
-		require.ErrorIs(t, err, syscall.EEXIST, "the known bug did not show")
+		for _, key := range []string{"lock", "link", "symlink", "directory"} {
+			f.DeleteObject(key)
+		}
+		file := f.Hosts[0].StartWrite("lock", os.O_WRONLY|os.O_CREATE|os.O_EXCL, "file")
+		require.NoError(t, file.Close())
+		f.Hosts[0].RunScript("link lock link; ln -sT lock symlink; mkdir directory; rm symlink; rmdir directory")
+		_, err := f.Hosts[0].Open("kept", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+		require.ErrorIs(t, err, syscall.EEXIST)
 	})
-	f.WaitForTree(e2e.Tree{})
+	f.WaitForTree(e2e.Tree{"lock": "file", "link": "file", "kept": "object"})
+}
+
+func TestContendedLockFileOutsideTheBucketCostsNoRequest(t *testing.T) {
+	const attemptCount = 200
+	f := e2e.StartMinimalCluster(t)
+	runWithStalledFeed(f, func() {
+		f.Hosts[0].OpenFile("lock", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+		countRequests := f.StartRequestCounter("HeadObject")
+		for range attemptCount {
+			_, err := f.Hosts[0].Open("lock", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+			require.ErrorIs(t, err, syscall.EEXIST)
+		}
+		require.Less(t, countRequests(), attemptCount)
+	})
 }
 
 func TestFileWithAFailedCheckLosesToALaterPutAndDelete(t *testing.T) {

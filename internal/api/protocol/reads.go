@@ -59,6 +59,8 @@ type LookupRequest struct {
 	Renewals []dirlease.Renewal
 	// SkipsContent means that no open follows, so a regular file needs no extents at all.
 	SkipsContent bool
+	// PrecedesCreate means that the caller fails if the name exists. A delete of its object is then imported first.
+	PrecedesCreate bool
 }
 
 // LookupReply is the answer to a LookupRequest.

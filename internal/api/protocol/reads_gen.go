@@ -815,8 +815,8 @@ func (z *LookupReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Location")
@@ -838,6 +838,7 @@ func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.SkipsContent)
+	o = msgp.AppendBool(o, z.PrecedesCreate)
 	return
 }
 
@@ -911,6 +912,14 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PrecedesCreate, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PrecedesCreate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -929,7 +938,7 @@ func (z *LookupRequest) Msgsize() (s int) {
 	for za0001 := range z.Renewals {
 		s += z.Renewals[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

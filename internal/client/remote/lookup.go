@@ -21,6 +21,8 @@ type LookupOptions struct {
 	NeedsContent bool
 	// SkipsContent means that no open follows, so a regular file needs no extents at all.
 	SkipsContent bool
+	// PrecedesCreate is that of protocol.LookupRequest.
+	PrecedesCreate bool
 	// Open, if not nil, describes the open that will follow, whose request the lookup then spares.
 	Open *OpenIntent
 	// Next is what the caller's system call does in the directory that the lookup may find.
@@ -104,6 +106,11 @@ func (c *Client) fetchName(ctx context.Context, location model.Location, options
 func (c *Client) fetchEntry(
 	ctx context.Context, location model.Location, options LookupOptions,
 ) (reply *protocol.LookupReply, isChecked bool, err error) {
+	if options.PrecedesCreate {
+		request := &protocol.LookupRequest{Location: location, SkipsContent: true, PrecedesCreate: true}
+		reply, err = c.sendLookup(ctx, request, nil)
+		return reply, false, err
+	}
 	reply = c.lookupInProcess(ctx, location, options)
 	if reply != nil {
 		return reply, false, nil

@@ -108,7 +108,7 @@ func Register(config Config) {
 	handleAtLeader(s, mountrpc.ListInventory, (*call).listInventory)
 	handleAtLeader(s, mountrpc.StoreViews, (*call).storeViews)
 	handleAtLeader(s, mountrpc.LookupInProcess, (*call).describeName)
-	handleAtLeader(s, mountrpc.Lookup, (*call).lookupName)
+	handleAtLeader(s, mountrpc.Lookup, (*call).checkAndLookupName)
 	handleAtLeader(s, mountrpc.LookupFile, (*call).lookupFile)
 	handleAtLeader(s, mountrpc.CheckEarly, (*call).checkEarly)
 	handleAtLeader(s, mountrpc.GetFile, (*call).getFile)

@@ -1,6 +1,7 @@
 package fuseserver
 
 import (
+	"path"
 	"strings"
 	"syscall"
 	"time"
@@ -51,6 +52,16 @@ func (l *lookup) readCall() {
 // leadsToOpen reports whether an OPEN follows if l finds a regular file.
 func (l *lookup) leadsToOpen() bool {
 	return l.isOpening && l.openFlags&(unix.O_PATH|unix.O_DIRECTORY|unix.O_EXCL) == 0
+}
+
+// failsIfFound reports whether the call of l is known to create the name of l exclusively.
+func (l *lookup) failsIfFound() bool {
+	const exclusiveCreate = unix.O_CREAT | unix.O_EXCL
+	if l.isOpening {
+		return l.openFlags&exclusiveCreate == exclusiveCreate &&
+			(l.entry.Stat.Kind == model.KindFile || path.Base(l.call.ReadPath()) == l.location.Name)
+	}
+	return path.Base(l.call.ReadCreatedPath()) == l.location.Name
 }
 
 func (l *lookup) isPathOpen() bool { return l.openFlags&(unix.O_PATH|unix.O_DIRECTORY) == unix.O_PATH }
@@ -192,10 +203,14 @@ func (s *server) fetchEntry(header *fuse.InHeader, request *lookup, options remo
 		return err
 	}
 	stat := &request.entry.Stat
-	s.aliases.recordName(request.location, stat.Inode)
-	if stat.Kind == model.KindFile && !request.call.IsKnown() {
+	if (stat.Kind == model.KindFile || stat.Kind == model.KindSymlink) && !request.call.IsKnown() {
 		request.readCall()
 	}
+	// The kernel would answer EEXIST by itself, although an object client can have deleted the key.
+	if stat.Kind != model.KindDirectory && !options.PrecedesCreate && request.failsIfFound() {
+		return s.fetchEntry(header, request, remote.LookupOptions{PrecedesCreate: true})
+	}
+	s.aliases.recordName(request.location, stat.Inode)
 	request.hasInheritedChanges = stat.Kind == model.KindFile &&
 		s.session.AddInheritedChanges(stat, s.newInheritanceCheck(request.thread, stat.Inode))
 	request.mayMount = request.call.IsMount() ||

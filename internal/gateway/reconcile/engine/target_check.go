@@ -34,6 +34,8 @@ type Target struct {
 	// Source is the entry that a rename moves, or nil. MayReplace means that it replaces an existing file.
 	Source     *model.Location
 	MayReplace bool
+	// IsOccupied means that the name has a file, so that only a delete of its object matters. The check is then nil.
+	IsOccupied bool
 }
 
 // targetState is what one check has read.
@@ -101,11 +103,28 @@ func (e *Engine) CheckTarget(ctx context.Context, target Target) (*namespace.Tar
 	if len(key) > directory.KeyLimit || IsReserved(key) || !keymap.IsCanonical(target.Location.Name) {
 		return nil, nil
 	}
+	if target.IsOccupied {
+		return nil, e.importDeleteOfBase(ctx, key)
+	}
 	check, err := e.checkTargetKey(ctx, target, directory, key)
 	if err != nil {
 		check, failedCheck.KeyHash = failedCheck, xxhash.Sum64String(key)
 	}
 	return check, err
+}
+
+// importDeleteOfBase imports the delete of key, if it has one. It sends no request for a file that the bucket has never
+// had, such as a briefly held lock file.
+func (e *Engine) importDeleteOfBase(ctx context.Context, key string) error {
+	reply, err := e.getRecord(ctx, key)
+	if err != nil || !reply.Record.Base.Exists() && reply.Record.Intent == nil || reply.Record.Released {
+		return err
+	}
+	newest, err := e.Store.HeadNewest(ctx, key)
+	if err != nil || newest.Object != nil || !reply.Record.Base.Exists() && newest.ID == "" {
+		return err
+	}
+	return e.ImportKeys(ctx, []KeyHints{forceKey(key)})
 }
 
 // NewFailedCheck returns a check that counts each change since the second of storeTime as a race. storeTime is a result
