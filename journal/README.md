@@ -181,7 +181,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [The mock of a refused batch delete sent no S3 document](bugs/batch-delete-mock.md)
 - [The benchmark's checker had two exemptions](bugs/benchmark-checker-exemptions.md)
 - [A blocked audit log failed the saves of its gateway](bugs/blocked-audit-log.md)
-- [The memory of races has three bounds](bugs/bounded-memory-of-races.md)
+- [The memory of races had three bounds](bugs/bounded-memory-of-races.md)
 - [The kernel served a directory's old path](bugs/cached-directory-entry.md)
 - [A read from the page cache left no record of the writes that it missed](bugs/cached-incomplete-read.md)
 - [A clock jump gave every machine a certificate that was not yet valid](bugs/certificates-of-a-clock-jump.md)
@@ -236,6 +236,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Higher seeds of the engine's simulation](bugs/engine-oracle-gaps.md)
 - [An upload that spanned 33 deletes of its key was dropped](bugs/evicted-deletions.md)
 - [A prefix that MinIO excludes from versioning was served](bugs/excluded-versioning.md)
+- [An exclusive create failed for a deleted key](bugs/exclusive-create-of-a-deleted-key.md)
 - [A creator with O_EXCL and O_TRUNC wrote into a save that it had not read](bugs/exclusive-truncating-open.md)
 - [SIGTERM to a Java program published its half-written file](bugs/exit-from-signal-handler.md)
 - [A mount without CAP_SYS_PTRACE published the half of a terminated Node or Java program](bugs/exit-status-without-tracing.md)
@@ -631,6 +632,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [An unlock in one goroutine published the unfinished rewrite of another](bugs/unlock-in-another-task.md)
 - [A Java program stayed fenced after it had closed its channel](bugs/unlock-of-lost-lock.md)
 - [A host could not unlock a file that had left its prefix](bugs/unlock-outside-prefix.md)
+- [A delete of unproven order counted as earlier than a create or rename](bugs/unordered-delete-restored-a-key.md)
 - [SeaweedFS's listings omitted keys](bugs/unordered-listings.md)
 - [Input that could not be parsed, or came from an object client, gave too much access](bugs/unparsable-input-opened-files.md)
 - [A rewrite after fstat dropped another host's append](bugs/unread-append.md)
