@@ -200,7 +200,7 @@ func (h *openHandle) advanceFrom(ctx context.Context, known *model.Snapshot, adv
 // advanceToNewest asks a gateway for the newest revision, and advances h if it may. It requires the turn.
 func (h *openHandle) advanceToNewest(ctx context.Context, advance handle.Advance) error {
 	s := h.session
-	if s.config.KeepsViews && advance.Cause == handle.ByMerge && h.HasMergedAppend() {
+	if s.config.KeepsViews && advance.Cause == handle.ByMerge && (h.HasMergedAppend() || h.hasAppender) {
 		return nil
 	}
 	checksBucket := s.config.Strict && advance.Cause != handle.ByMerge

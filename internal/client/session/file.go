@@ -64,6 +64,8 @@ type openHandle struct {
 	hasLocked bool
 	// isInherited means that another handle has previewed changes of this one that were not visible.
 	isInherited bool
+	// hasAppender is set by File.RecordAppender.
+	hasAppender bool
 
 	// turn serializes changes, saves and advances. Reads do not take it.
 	turn    turn

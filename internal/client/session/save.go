@@ -50,6 +50,8 @@ type saveOptions struct {
 	// unlock, if not nil, applies atomically after the save if it is for the same file. isUnlocked says that it has.
 	unlock     *protocol.LockRequest
 	isUnlocked bool
+	// extendedBase, if not nil, replaces the base of the request: see File.RecordAppender.
+	extendedBase *model.Stat
 }
 
 // saveState is the part of a handle that describes its saves.
@@ -439,7 +441,7 @@ func (h *openHandle) sendPendingSave(ctx context.Context) error {
 	request, planned := pending.request, h.planHandover(pending.request)
 	guarded := s.guardChanges(ctx, h.listAuthors()...)
 	reply, err := fetchUnlocked(s, func() (*protocol.FileReply, error) {
-		return s.remote.SendSave(guarded, pending.lease, *request, planned)
+		return s.remote.SendSave(guarded, pending.lease, moveToBase(*request, pending.options.extendedBase), planned)
 	})
 	if remote.IsOutcomeUnknown(err) && h.State() == handle.Saving {
 		request.Unlock = nil // A later attempt must not release a lock that its owner has taken again.

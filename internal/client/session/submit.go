@@ -117,7 +117,11 @@ func (a *submission) removeCause(ctx context.Context, request *protocol.SaveRequ
 	case status.Is(cause, status.TooLarge) && h.compactForNewLinks(ctx):
 	case status.Is(cause, status.BaseRequired) && !a.needsBase:
 		isLate := a.rebaseCount >= minRebaseCount && clock.Now() > a.rebaseDeadline
-		a.needsBase = isLate || !h.rebaseLockedWrites(ctx, request)
+		a.options.extendedBase = nil
+		if h.hasAppender && !isLate {
+			a.options.extendedBase = h.findExtendedBase(ctx, request)
+		}
+		a.needsBase = a.options.extendedBase == nil && (isLate || h.hasAppender || !h.rebaseLockedWrites(ctx, request))
 		a.rebaseCount++
 		if h.lease.IsFenced() { // The gateway takes a removal under the earlier lease for another host's.
 			_, err = s.fetchFile(ctx, h.inode, protocol.GetFileRequest{})
@@ -151,7 +155,12 @@ func (h *openHandle) rebaseLockedWrites(ctx context.Context, request *protocol.S
 	}
 	advance := handle.Advance{Cause: handle.ByMerge}
 	newer, _ := h.fetchNewer(ctx, advance, false) // After an error the writes become a conflict copy.
-	if newer == nil || newer.Stat.UnmergeableRevision > request.Base || h.advanceTo(ctx, newer, advance) != nil {
+	if newer == nil {
+		return false
+	}
+	// A gateway records no ranges for the appends that were made without a lock.
+	isExtended := h.session.config.KeepsViews && newer.Stat.AppendBase <= request.Base
+	if newer.Stat.UnmergeableRevision > request.Base && !isExtended || h.advanceTo(ctx, newer, advance) != nil {
 		return false
 	}
 	return h.Base().Stat.Revision > request.Base

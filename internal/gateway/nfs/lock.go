@@ -347,9 +347,10 @@ func (c *compound) publishBeforeRelease(id nfsv4.Stateid4, lock model.Lock) {
 	}
 	v, grantSequence, held := l.open.view, l.grantSequence, l.ranges.ListOverlaps(lock.Start, lock.End)
 	endsExclusiveLock := slices.ContainsFunc(held, isExclusive)
-	// The core saves with the release, in one command, but knows nothing of the siblings.
+	// The core saves with the release, in one command, but knows nothing of siblings and loggers.
 	isReleased := endsExclusiveLock || len(held) > 0 && lock.Mode == model.LockNone
-	if isReleased && v.getContent() != nil && (v.lag.isOutdated.Load() || v.draft.isMixed || len(file.views) > 1) {
+	needsOwnSave := v.lag.isOutdated.Load() || v.draft.isMixed || len(file.views) > 1 || v.mayHaveLogger()
+	if isReleased && v.getContent() != nil && needsOwnSave {
 		c.convertError(c.publishOpenView(v))
 	}
 	c.client.unlockFile(file)

@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -34,6 +35,8 @@ type lag struct {
 	readableOffset atomic.Uint64
 	// isTruncated means that any other change would restore removed bytes.
 	isTruncated bool
+	// movedOffset, unless 0, is the start of the appends that the file has at another offset.
+	movedOffset uint64
 }
 
 // endLag follows an attempt to advance v.
@@ -44,7 +47,7 @@ func (v *view) endLag() {
 	v.lag.isOutdated.Store(false)
 	v.lag.mergesAppends.Store(false)
 	v.lag.readableOffset.Store(0)
-	v.lag.isTruncated = false
+	v.lag.isTruncated, v.lag.movedOffset = false, 0
 }
 
 // listSiblings returns the other views of the file of v that have writers. It requires the mutex of the openFile.
@@ -139,7 +142,14 @@ func (c *compound) publishContent(v *view, isAppend bool) error {
 	if isAppend && v.lag.mergesAppends.Load() {
 		return c.mergeAppend(v)
 	}
+	isEditOfLog := !isAppend && v.mayHaveLogger()
+	if isEditOfLog {
+		v.file.RecordAppender()
+	}
 	err := v.file.PublishDraft(caller)
+	if err == nil && isEditOfLog {
+		c.client.recordMerge(v)
+	}
 	if !errors.Is(err, session.ErrBaseReplaced) {
 		return err
 	}
@@ -178,11 +188,13 @@ func (c *client) beginMerging(v *view) {
 func (c *compound) mergeAppend(v *view) error {
 	caller := c.user.getCaller()
 	offset := max(v.lag.readableOffset.Load(), min(v.draft.firstOffset, v.draft.savedSize/minPageBytes*minPageBytes))
-	if v.file.GetNewestStat().Revision > v.file.GetStat().Revision {
+	if newest, base := v.file.GetNewestStat(), v.file.GetStat().Revision; newest.Revision > base {
 		v.lag.isOutdated.Store(true)
-		v.lag.isTruncated = true
+		v.lag.movedOffset = cmp.Or(v.lag.movedOffset, v.draft.savedSize)
+		v.lag.isTruncated = v.lag.isTruncated || newest.AppendBase > base || v.lag.movedOffset == 0 || !v.mayHaveLogger()
 		// Nothing else shortens the description of content that is no revision. A reader keeps it while it is short.
 		if v.getMode() == writeMode || isLongSnapshot(v.file.DescribeContent()) {
+			v.lag.isTruncated = true
 			v.lag.readableOffset.Store(offset)
 			v.file.DropBytesBelow(offset)
 		}

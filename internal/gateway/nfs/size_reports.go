@@ -102,6 +102,7 @@ func (c *compound) awaitReports(v *view, size uint64) bool {
 // advanceView follows a grant to l. It fails with errDelay while the host can still apply an older size.
 func (c *compound) advanceView(l *lockState) error {
 	v := l.open.view
+	end := c.prepareAdvance(v)
 	v.sizeGate.setDeadline(clock.Now() + claimTimeout)
 	expected := v.file.GetStat()
 	if newest := v.file.GetNewestStat(); newest.Revision > expected.Revision {
@@ -111,9 +112,15 @@ func (c *compound) advanceView(l *lockState) error {
 		return errDelay
 	}
 	err := v.file.AdvanceForLock(c.user.getCaller(), &l.advance, v.hasLock())
+	if end != nil && (v.formerEnd == nil || v.formerEnd.isGranted) {
+		v.formerEnd = end
+	}
 	// The holder of another range can have saved since the grant.
 	if err == nil && !c.awaitReports(v, v.file.GetStat().Size) {
 		return errDelay
+	}
+	if v.formerEnd != nil {
+		v.formerEnd.isGranted = true
 	}
 	v.sizeGate.setDeadline(0)
 	return err

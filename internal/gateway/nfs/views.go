@@ -67,14 +67,17 @@ type view struct {
 	changeCount        uint64
 	usage              usage
 	lag                lag
+	formerEnd          *formerEnd
 	sizeGate           sizeGate
 }
 
 // usage is what the requests have shown of the writers of a view. The mutex of the openFile guards it.
 type usage struct {
-	// hasAppended means that an append has been published. hasOverwritten is set by any rewrite or edit in place,
-	// and by an exclusive create.
+	// hasAppended means that an append has been published. hasOverwritten is set by an exclusive create, a rewrite, and
+	// any edit in place but that of a lock holder beside a logger.
 	hasAppended, hasOverwritten bool
+	// hasLogger means that a writer has appended without a lock: see loggers.go.
+	hasLogger bool
 	// lacksCreate means that the first open is known to have no O_CREAT, as that of cp.
 	lacksCreate bool
 	// hasRefusedTruncation keeps the repetition of an open with O_TRUNC, but without O_CREAT, out of the view.
@@ -126,7 +129,9 @@ func (v *view) accepts(call *openCall, truncates bool, newest *model.Stat) bool 
 		return false // Only a SETATTR can show its O_TRUNC, and Linux sends none for an empty file.
 	case isNeverSaved:
 		return true
-	case v.isEditing(), v.usage.mayBeRewrite:
+	case v.isEditing():
+		return mode == writeMode && v.isLog() && v.usage.hasLogger && !v.draft.hasTruncation
+	case v.usage.mayBeRewrite:
 		return false
 	}
 	// No OPEN shows O_APPEND, and only appenders that share a view keep the order of their cached writes.

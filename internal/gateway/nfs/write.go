@@ -82,7 +82,7 @@ func (c *client) beginChange(v *view, writer *user) {
 
 // recordRewrite follows a truncation of v to 0 that its open has asked for.
 func (c *client) recordRewrite(v *view, writer *user) {
-	v.draft = draft{}
+	v.draft, v.formerEnd = draft{}, nil
 	c.beginChange(v, writer)
 	v.draft.isEdit, v.draft.isRewrite, v.draft.isOpenRewrite, v.draft.hasTruncation = true, true, true, true
 	// The truncation of an empty file leaves the handle of the core clean.
@@ -134,6 +134,7 @@ func (c *compound) changeContent(id nfsv4.Stateid4, change contentChange) error 
 	file := c.client.lockFile(handle.inode)
 	defer c.client.unlockFile(file)
 	defer func() { c.current.stat = nil }()
+	c.hasLockStateID = false
 	if isAnonymous(id) {
 		return c.changeWithoutOpen(findView(file.views, handle), change)
 	}
@@ -146,7 +147,7 @@ func (c *compound) changeContent(id nfsv4.Stateid4, change contentChange) error 
 	case found.open.view.getContent() == nil:
 		return errIO
 	}
-	found.open.hasChanged = true
+	found.open.hasChanged, c.hasLockStateID = true, found.lock != nil
 	return c.changeView(found.open.view, found.open, change)
 }
 
@@ -222,8 +223,12 @@ func (c *compound) writeFile(arguments *nfsv4.Write4args) error {
 }
 
 func (c *compound) writeView(v *view, open *openState, data []byte, offset uint64) error {
+	if appended := c.takeFormerAppend(v, data, offset); appended != nil {
+		data, offset = appended, v.file.GetStat().Size
+	}
 	firstOffset := offset
 	data, offset = v.trimSavedBytes(data, offset)
+	data = v.trimMovedBytes(data, offset)
 	if len(data) == 0 {
 		return nil
 	}
@@ -243,6 +248,8 @@ func (c *compound) writeView(v *view, open *openState, data []byte, offset uint6
 	err = v.file.WriteAt(c.user.getCaller(), data, offset)
 	if offset < d.savedSize {
 		c.recordOverwrite(v, open)
+	} else {
+		c.recordAppend(v, open)
 	}
 	d.firstOffset, v.usage.isReclaimed = min(d.firstOffset, firstOffset), v.usage.isReclaimed && !d.isEdit
 	d.isEdit = d.isEdit || err != nil || offset < d.savedSize || len(d.appended) == maxAppendedRangeCount
@@ -259,7 +266,10 @@ func (v *view) trimSavedBytes(data []byte, offset uint64) ([]byte, uint64) {
 	if !v.file.GetStatus().IsDirty || v.draft.sequence == 0 {
 		savedSize = v.file.GetStat().Size
 	} else if v.draft.isEdit {
-		return data, offset
+		if !v.mayHaveLogger() {
+			return data, offset
+		}
+		savedSize = v.file.GetStat().Size
 	}
 	mayBeRepeated := v.usage.isReclaimed || v.isLog() || v.lag.mergesAppends.Load()
 	if offset >= savedSize || !mayBeRepeated && (end <= savedSize || savedSize-offset >= maxPageBytes) {
@@ -341,6 +351,7 @@ func (c *compound) resizeView(v *view, open *openState, size uint64, isOpening b
 
 func (c *compound) setSize(v *view, size uint64) error {
 	c.client.beginChange(v, &c.user)
+	v.formerEnd = nil
 	v.draft.isEdit, v.draft.hasTruncation = true, v.draft.hasTruncation || size < v.draft.savedSize
 	return v.file.SetSize(c.user.getCaller(), size)
 }

@@ -28,6 +28,7 @@ func (o *openState) recordWriter(call *openCall) {
 	}
 	if call.mode == writeMode && !call.isReopen {
 		w.unprovenCount++
+		w.isOvertaken = w.isOvertaken || o.view.isEditing() && o.view.draft.editor != nil && o.view.draft.editor != o
 	}
 }
 
@@ -63,7 +64,7 @@ func (c *client) checkSharedTruncation(open *openState) error {
 
 // recordOverwrite follows a change by editor, which is nil without an open, of bytes that v had before its draft.
 func (c *compound) recordOverwrite(v *view, editor *openState) {
-	v.usage.hasOverwritten = true
+	v.usage.hasOverwritten = !c.client.isLockedEditOfLog(v, editor)
 	if editor == nil {
 		return
 	}
