@@ -6,5 +6,6 @@
 - **Fix:** the unlock publishes a rewrite that its user began and flushed under that lock. If it is not flushed, and after such a rename, opens wait up to 5 s for the close.
 - **Failed attempts:** publishing the rewrite at once published half of another process's in 7 of 50 random runs. The unlock now first waits 250 ms, in which a further write or a close shows another process. Treating the renamed file as a rewrite sent a logger's appends to conflict copies.
 - **Rejected:** keeping the lock until the close, or an unbounded wait. An unrelated `job > out` of the same user sends the same requests, and would stop the other hosts for hours. Leaving the renamed file unsaved would leave the target without an object.
-- **Open:** a file that stays open for longer, and object clients, which can get the empty file. An unlock also still publishes what an idle process of its user has flushed, since no WRITE names a process.
+- **Later:** [the timeout became an error](nfs-timeout-gave-old-content.md).
+- **Open:** object clients, which can get the empty file. An unlock also still publishes what an idle process of its user has flushed, since no WRITE names a process.
 - **Tests:** `TestUnlockPublishesTheCommittedFilesThatItGuards`, `TestOpenWaitsForTheCloseAfterAnUnlockOrARename`, `known_issues_test.go`.

@@ -21,26 +21,6 @@ func TestUnlockDoesNotPublishTheEditOfAnotherProcess(t *testing.T) {
 	devclustertest.ExpectViolation(t, "unlock by another process", f.checkContent("report", "old"))
 }
 
-func TestRenameDoesNotEmptyTheNameOfAFileThatStaysOpen(t *testing.T) {
-	f := newFixture(t)
-	f.writeFile("report", "old")
-	f.mountHost(1).runSource(defineOpens + `
-		report = open_rewrite("temporary")
-		os.rename("temporary", "report")`)
-	devclustertest.ExpectViolation(t, "rename before a flush", f.checkContent("report", "old"))
-}
-
-func TestNextHolderDoesNotReadTheContentBeforeAnUnflushedRewrite(t *testing.T) {
-	f := newFixture(t)
-	f.writeFile("report", "old")
-	f.mountHost(2).runSource(defineOpens + `
-		lock = open_rewrite("lock")
-		fcntl.flock(lock, fcntl.LOCK_EX)
-		report = open_rewrite("report")
-		fcntl.flock(lock, fcntl.LOCK_UN)`)
-	devclustertest.ExpectViolation(t, "unflushed rewrite under a lock file", f.checkContent("report", ""))
-}
-
 func TestRewriteByFtruncateBesideALoggerIsPublishedWhole(t *testing.T) {
 	f, h := newLogFixture(t)
 	h.runSource(`

@@ -136,7 +136,7 @@ func TestEditDoesNotRestoreWhatItsHostHasTruncated(t *testing.T) {
 	f.mountHost(1).runSource(defineOpens + `
 		editor = os.open("report", os.O_RDWR)
 		os.close(open_rewrite("report"))
-		write_synced(editor, b"S")
+		assert_equal(get_errno(write_synced, editor, b"S"), "EIO")
 		get_errno(os.close, editor)`)
 	f.waitForConflictCopy("Secret")
 	f.requireContent("report", "")

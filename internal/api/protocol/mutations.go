@@ -254,6 +254,8 @@ type RemoveRequest struct {
 	LastRead LastRead
 	// CallID is that of CreateRequest.
 	CallID uint64
+	// MayBeReplaced says that an NFS host can be about to rename a file onto the name. No command has it.
+	MayBeReplaced bool
 }
 
 // ReadPosition says that a host has read the first Size bytes of Revision, or of an extension of it.

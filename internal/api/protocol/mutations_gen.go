@@ -772,8 +772,8 @@ func (z *ReadPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -846,6 +846,7 @@ func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.CallID)
+	o = msgp.AppendBool(o, z.MayBeReplaced)
 	return
 }
 
@@ -1097,6 +1098,14 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayBeReplaced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayBeReplaced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1128,7 +1137,7 @@ func (z *RemoveRequest) Msgsize() (s int) {
 	} else {
 		s += 1 + z.EarlierRotated.Inode.Msgsize() + z.EarlierRotated.Revision.Msgsize() + msgp.Uint64Size
 	}
-	s += z.LastRead.Msgsize() + msgp.Uint64Size
+	s += z.LastRead.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

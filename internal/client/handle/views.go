@@ -40,9 +40,9 @@ func (h *Handle) MarkLost() {
 	}
 }
 
-// RequireStage makes the next staging send h, even if it is empty and unchanged.
+// RequireStage makes the next staging send h, even if it is unchanged.
 func (h *Handle) RequireStage() {
-	if h.size == 0 && h.canChange() {
+	if h.canChange() {
 		h.kind, h.state = max(h.kind, Resized), Dirty
 	}
 	h.isStaged = false

@@ -83,6 +83,9 @@ func (s *Session) restoreHandle(file *inode, remains *Remains, start openStart) 
 	request := &remains.Draft.Request
 	h.recordAuthor(start.caller)
 	h.draftID, h.saving.hasDraft, h.user = request.DraftID, true, request.User
+	if request.MayStayOpen {
+		h.saving.announcement = &announcement{request.GuardFiles}
+	}
 	if request.ClearsPrivileges {
 		h.writing.unprivilegedWriter = request.User
 	}

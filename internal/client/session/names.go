@@ -354,7 +354,8 @@ func (s *Session) saveBeforeRename(ctx context.Context, caller Caller, id model.
 		isMapper := s.config.SharesOpens && h.writing.hasStores && h.isOpenForWritingBy(caller.Actor)
 		isWriter := !h.IsEmptied() && (h.authors.includes(caller) || isMapper)
 		isCreator := h.IsNeverSaved() && !h.HasWrites() && h.opener == caller.Actor
-		if isWriter || isCreator && includesCreation {
+		awaitsFlush := h.saving.announcement != nil && !h.HasWrites()
+		if (isWriter || isCreator && includesCreation) && !awaitsFlush {
 			err = cmp.Or(err, h.save(ctx, &saveOptions{caller: caller}))
 		}
 	}

@@ -52,6 +52,8 @@ type saveOptions struct {
 	isUnlocked bool
 	// extendedBase, if not nil, replaces the base of the request: see File.RecordAppender.
 	extendedBase *model.Stat
+	// reportsExtendedBase is set by File.PublishExtension.
+	reportsExtendedBase bool
 }
 
 // saveState is the part of a handle that describes its saves.
@@ -67,6 +69,8 @@ type saveState struct {
 	// hasDraft and hasProvisional say what a gateway can have from a save in stageMode or provisionalMode.
 	hasDraft, hasProvisional bool
 	hasRetainedCopy          bool
+	// announcement is that of File.StageBeforeClose, which each staging of these changes repeats, or nil.
+	announcement *announcement
 	// needsExport means, under strict consistency, that a save is not known to be in the bucket.
 	needsExport  bool
 	closeFailure closeFailure
@@ -356,6 +360,9 @@ func (h *openHandle) newSaveRequest(options *saveOptions, needsBase bool) *proto
 	}
 	request.Stage, request.Provisional = options.mode == stageMode, options.mode == provisionalMode
 	request.MayStayOpen, request.HasExclusiveName = options.mayStayOpen, options.hasExclusiveName
+	if announced := h.saving.announcement; announced != nil && request.Stage {
+		request.MayStayOpen, request.GuardFiles = true, announced.lockFiles
+	}
 	if unlock := options.unlock; unlock != nil && unlock.File.Inode == request.File.Inode {
 		request.Unlock, request.GrantedWaiterID = &unlock.Lock, unlock.GrantedWaiterID
 	}
@@ -470,6 +477,9 @@ func (h *openHandle) recordSaveReply(ctx context.Context, pending *pendingSave, 
 	case h.State() != handle.Saving:
 	case request.Stage || request.Provisional:
 		h.FinishStage()
+		if h.session.config.KeepsViews && reply.Snapshot.Stat.Inode == h.inode.Ref.Inode {
+			h.inode.recordStat(reply.Location, &reply.Snapshot.Stat)
+		}
 	case reply.Outcome == protocol.OutcomeUnlinked:
 		// A truncation alone is also discarded if another host has removed the file.
 		h.inode.removal.isLocal = h.inode.removal.isLocal || len(request.Writes) > 0 && h.Copy() == nil

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -16,6 +17,9 @@ import (
 // ErrBaseReplaced refuses the publication of an extension after a file save has removed or replaced bytes of its base.
 // The changes remain, for PublishAppend or PublishCopy.
 var ErrBaseReplaced = status.Errorf(status.Rejected, "the file was truncated or changed in place before an append")
+
+// ErrBaseExtended is ErrBaseReplaced after saves that have only appended. Only File.PublishExtension returns it.
+var ErrBaseExtended = status.Errorf(status.Rejected, "another handle has appended to the file first")
 
 // DeferredAdvance carries a grant with LockOptions.DeferredAdvance to File.AdvanceForLock.
 type DeferredAdvance struct{ granted *model.Snapshot }
@@ -93,6 +97,11 @@ func (f *File) DropBytesBelow(offset uint64) {
 	f.handle.DropBytesBelow(offset)
 }
 
+// PublishExtension is PublishDraft that fails with ErrBaseExtended instead of making a conflict copy.
+func (f *File) PublishExtension(caller Caller) error {
+	return f.saveFor(&saveOptions{caller: caller, reportsExtendedBase: true})
+}
+
 // PublishAppend publishes an extension at the end of the newest revision. f goes on reading it at its own offset.
 func (f *File) PublishAppend(caller Caller) error {
 	return f.publishAfter(caller, f.handle.MarkAppended, func() {})
@@ -107,13 +116,25 @@ func (f *File) PublishCopy(caller Caller, isEdit bool) error {
 	})
 }
 
-// StageBeforeClose is StageDraft that also makes the lookups of the file wait for its close, even if f is empty.
-func (f *File) StageBeforeClose(caller Caller) error {
+// announcement says that other programs expect the changes of a handle before its close.
+type announcement struct{ lockFiles []model.InodeID }
+
+// StageBeforeClose is StageDraft that also makes the lookups of the file wait for its close, even if f is unchanged.
+// Until then the holders of a lock on lockFile, unless that is 0, cannot read the file.
+func (f *File) StageBeforeClose(caller Caller, lockFile model.InodeID) error {
+	h := f.handle
 	f.session.mutex.Lock()
-	f.handle.RequireStage()
-	f.handle.finishChange()
+	h.RequireStage()
+	h.finishChange()
+	h.saving.announcement = cmp.Or(h.saving.announcement, &announcement{})
+	if lockFiles := h.saving.announcement.lockFiles; lockFile != 0 && !slices.Contains(lockFiles, lockFile) {
+		if len(lockFiles) >= model.MaxGuardCount {
+			lockFiles, lockFile = lockFiles[:model.MaxGuardCount], model.UnlistedGuard
+		}
+		h.saving.announcement.lockFiles = append(slices.Clip(lockFiles), lockFile)
+	}
 	f.session.mutex.Unlock()
-	return f.saveFor(&saveOptions{mode: stageMode, caller: caller, mayStayOpen: true})
+	return f.saveFor(&saveOptions{mode: stageMode, caller: caller})
 }
 
 // publishAfter calls prepare before a publication, and finish after its success, both under the turn.
@@ -147,8 +168,12 @@ func (h *openHandle) checkReplacedBase(ctx context.Context, request *protocol.Sa
 	if reply == nil {
 		return err
 	}
-	if newest := &reply.Snapshot.Stat; newest.AppendBase > request.Base && !newest.HasImportedBytesAfter(request.Base) {
+	switch newest := &reply.Snapshot.Stat; {
+	case newest.HasImportedBytesAfter(request.Base):
+	case newest.AppendBase > request.Base:
 		return ErrBaseReplaced
+	case options.reportsExtendedBase:
+		return ErrBaseExtended
 	}
 	return nil
 }

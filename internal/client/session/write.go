@@ -435,6 +435,7 @@ func (h *openHandle) forgetChanges() {
 	h.forgetPostponed()
 	h.authors, h.writing.storedPages, h.writing.hasStores = authors{}, nil, false
 	h.saving.closeFailure, h.saving.hasKilledOpener = noCloseFailure, false
+	h.saving.announcement = nil
 	h.saving.generation++
 	delete(h.session.dirty, h)
 	delete(h.session.closing, h)

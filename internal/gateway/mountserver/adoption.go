@@ -39,7 +39,7 @@ func (c *call) listInventory(ctx context.Context, request *protocol.InventoryReq
 	if !c.term.locks.extendLocks(request.Lease.Epoch, c.identity.Name) {
 		return nil, status.Errorf(status.Unavailable, "the locks of lease epoch %d are expiring", request.Lease.Epoch)
 	}
-	c.term.closes.recordTakeover(c.identity)
+	c.term.closes.recordTakeover(request.Lease.Epoch, c.identity.NodeID)
 	query := &namespace.InventoryQuery{Host: c.identity.Name, Request: *request}
 	return namespace.ListInventory.Call(ctx, c.term.leader, request.Shard, query)
 }

@@ -102,7 +102,7 @@ func (c *call) saveFile(ctx context.Context, request *protocol.SaveRequest) (*pr
 	}
 	if hasApplied && c.mayPrecedeClose(request) {
 		file := model.FileRef{Location: reply.Location, Inode: request.File.Inode}
-		c.expectClose(&c.term.closes, c.identity, file, request.MayStayOpen)
+		c.expectClose(c.term, c.identity, file, request)
 	}
 	if err == nil && request.Retained > 0 && !request.Provisional {
 		c.cacheSavedBase(ctx, request, reply)
@@ -131,6 +131,10 @@ func (c *call) removeName(ctx context.Context, request *protocol.RemoveRequest) 
 	if err := c.checkLocation(request.Location); err != nil {
 		return nil, err
 	}
+	if request.MayBeReplaced && c.isNFSHost() {
+		c.expectReplacement(request.Location)
+	}
+	request.MayBeReplaced = false
 	return c.runMutation(ctx, &mutation{
 		operation: namespace.Remove.ID, command: &namespace.RemoveCommand{Request: *request},
 		names:     []model.Location{request.Location},

@@ -41,9 +41,20 @@ func (c *call) lookupName(ctx context.Context, request *protocol.LookupRequest) 
 
 func (c *call) describeName(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
 	result, err := c.findEntry(ctx, request.Location, request.CheckBucket, request.Content)
-	if err == nil && c.term.closes.isExpectedUnderOtherName(request.Location, &result.Reply.Snapshot.Stat) {
-		c.awaitCloseForLookup(ctx, result.Reply.Snapshot.Stat.Inode, request.Content)
+	if status.Is(err, status.NotFound) && c.awaitReplacement(ctx, request.Location) {
 		result, err = c.findEntry(ctx, request.Location, false, request.Content)
+	}
+	if err == nil && c.term.closes.isExpectedUnderOtherName(request.Location, &result.Reply.Snapshot.Stat) {
+		err = c.awaitClose(ctx, result.Reply.Snapshot.Stat.Inode, request.Content)
+		if err == nil {
+			result, err = c.findEntry(ctx, request.Location, false, request.Content)
+		}
+	}
+	if err == nil && c.term.closes.findRewrite(result.Reply.Snapshot.Stat.Inode) != nil {
+		err = c.checkGuardedRewrite(ctx, result.Reply.Snapshot.Stat.Inode, request.Content)
+		if err == nil { // The rewrite can have been published since the lookup.
+			result, err = c.findEntry(ctx, request.Location, false, request.Content)
+		}
 	}
 	// The kernel reports a last close only after close has returned, so its save is probably in flight.
 	for delay := time.Millisecond; err == nil && result.TruncationTime != 0 && delay < truncationWait; delay *= 2 {
@@ -85,7 +96,9 @@ func (c *call) findEntry(
 	if err := c.preparePrefixCheck(ctx, location.Directory); err != nil {
 		return nil, err
 	}
-	c.awaitCloseForLookup(ctx, location, needsContent)
+	if err := c.awaitClose(ctx, location, needsContent); err != nil {
+		return nil, err
+	}
 	skipsBucket := location.Directory == model.RootParent || !keymap.IsCanonical(location.Name)
 	query := &namespace.FileQuery{
 		Origin: makeOrigin(c.identity), File: model.FileRef{Location: location}, IsStat: !needsContent,
@@ -125,7 +138,12 @@ func (c *call) getFile(ctx context.Context, request *protocol.GetFileRequest) (*
 	if err := c.preparePrefixCheck(ctx, request.File.Location.Directory); err != nil {
 		return nil, err
 	}
-	c.term.closes.awaitClose(ctx, request.File.Inode, c.identity.Name)
+	if err := c.awaitClose(ctx, request.File.Inode, false); err != nil {
+		return nil, err
+	}
+	if err := c.checkGuardedRewrite(ctx, request.File.Inode, false); err != nil {
+		return nil, err
+	}
 	query := &namespace.FileQuery{
 		Origin: makeOrigin(c.identity), File: request.File, IsStat: !request.Content, RemovedTail: request.RemovedTail,
 	}

@@ -11,7 +11,7 @@
 //
 // Linux sends CLOSE only when a user has closed all its writable descriptors of a file, and close can return just
 // before that. So after a COMMIT, other opens of an unlocked file wait for its publication, or until the host answers a
-// later callback, for at most one lease. The unlock of another file publishes the changes that the same user has
+// later callback, and fail if it stays silent. The unlock of another file publishes the changes that the same user has
 // begun under that lock and made durable, unless their file has an exclusive lock of its own.
 //
 // The server cannot see O_APPEND. A write-only open without O_TRUNC therefore joins the host's other writers if they

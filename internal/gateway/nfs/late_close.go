@@ -16,22 +16,48 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-var errHostSilent = status.Errorf(status.Unavailable, "the NFS host has not answered a callback")
+var (
+	errHostSilent = status.Errorf(status.Unavailable, "the NFS host has not answered a callback")
+	errUnflushed  = status.Errorf(status.DataLoss, "an NFS host has renamed the file, and has yet to flush or close it")
+)
 
-// closeTimeout bounds the wait of other opens after expectClose. They then get the previous revision.
-const closeTimeout = 5 * time.Second
+const (
+	// closeTimeout bounds the wait of other opens after expectClose. The next holder of the lock then fails, and after
+	// a rename each reader does.
+	closeTimeout = 5 * time.Second
+	// flushTimeout ends those failures after a rename. Linux flushes within 35 s by default, so it had nothing to flush.
+	flushTimeout = time.Minute
+)
 
-// expectClose precedes a call after which other programs would have the content of v, had the host flushed it. Opens of
-// the file wait for the close instead. It requires the mutex of the openFile.
-func (c *compound) expectClose(v *view) {
-	if v.getContent() != nil && v.getMode().hasWrite() &&
-		v.closeDeadline.CompareAndSwap(0, int64(clock.Now()+closeTimeout)) {
-		c.convertError(v.file.StageBeforeClose(c.user.getCaller())) // The next write or close reports the error.
+// expectClose precedes a call after which other programs would have the content of v, had the host flushed it: the
+// unlock of lockFile, or a rename if that is 0. Opens of the file wait for the close instead. It requires the mutex of
+// the openFile.
+func (c *compound) expectClose(v *view, lockFile model.InodeID) {
+	if v.getContent() != nil && v.getMode().hasWrite() {
+		v.setCloseDeadlines(lockFile == 0)
+		c.convertError(v.file.StageBeforeClose(c.user.getCaller(), lockFile)) // The next write or close reports the error.
 	}
 }
 
-// expectCreatorClose precedes the rename of the file with stat. Linux flushes nothing within one directory. With
-// hasTarget, the core would publish the empty file, and that save would end the wait.
+func (v *view) setCloseDeadlines(isRenamed bool) {
+	v.closeDeadline.CompareAndSwap(0, int64(clock.Now()+closeTimeout))
+	if isRenamed {
+		v.flushDeadline.CompareAndSwap(0, int64(clock.Now()+flushTimeout))
+	}
+}
+
+// isAwaitingFlush reports whether the host can have bytes of v that belong to the name which it has given the file.
+func (v *view) isAwaitingFlush() bool {
+	return int64(clock.Now()) < v.flushDeadline.Load() && v.file.GetStatus().IsDirty
+}
+
+func (v *view) clearCloseDeadlines() {
+	v.closeDeadline.Store(0)
+	v.flushDeadline.Store(0)
+}
+
+// expectCreatorClose precedes the rename of the file with stat. Linux flushes nothing within one directory. The core
+// would publish what has arrived, and with hasTarget even an empty file, and that save would end the wait.
 func (c *compound) expectCreatorClose(stat *model.Stat, hasTarget bool) {
 	if stat.Kind != model.KindFile || stat.Revision != 0 {
 		return
@@ -39,17 +65,21 @@ func (c *compound) expectCreatorClose(stat *model.Stat, hasTarget bool) {
 	file := c.client.lockFile(stat.Inode)
 	defer c.client.unlockFile(file)
 	for _, v := range file.views {
-		isBareCreate := v.getContent() != nil && v.getMode().hasWrite() && v.file.GetStat().Size == 0
-		if !isBareCreate || !v.usage.hasOverwritten || v.file.GetOpener() != c.user.getCaller().Actor {
+		if v.getContent() == nil || !v.getMode().hasWrite() || !v.usage.hasOverwritten ||
+			v.file.GetOpener() != c.user.getCaller().Actor {
 			continue
 		}
-		if hasTarget && c.publishOpenView(v) != nil { // The rename reports the error.
+		hasWrites := v.file.GetStatus().HasWrites
+		if v.file.GetStat().Size > 0 && (v.draft.isCommitted || !hasWrites) { // This can follow an fsync.
 			continue
 		}
-		if hasTarget {
+		if hasTarget || hasWrites {
+			if c.publishOpenView(v) != nil { // The rename reports the error.
+				continue
+			}
 			v.draft = draft{}
 		}
-		c.expectClose(v)
+		c.expectClose(v, 0)
 	}
 }
 
@@ -82,6 +112,9 @@ func (c *client) flushCloses(ctx context.Context, inode model.InodeID) error {
 	isCloseDue := slices.ContainsFunc(c.listViews(inode), func(v *view) bool {
 		return int64(clock.Now()) < v.closeDeadline.Load()
 	})
+	if !isCloseDue && slices.ContainsFunc(c.listViews(inode), (*view).isAwaitingFlush) {
+		return errUnflushed
+	}
 	if isCloseDue || !isServed || !c.hasFinishedTakeover.Load() || len(connections) > 0 && !c.sendCallback() {
 		return errHostSilent
 	}
@@ -97,8 +130,12 @@ func (c *client) flushCloses(ctx context.Context, inode model.InodeID) error {
 			return errHostSilent
 		}
 	}
+	awaited := []nfsv4.NfsOpnum4{nfsv4.OP_CLOSE, nfsv4.OP_OPEN_DOWNGRADE} // Any other call can be waiting for these.
+	if inode == 0 {                                                       // The question is that for the second half of a replacement: see silly_rename.go.
+		awaited = []nfsv4.NfsOpnum4{nfsv4.OP_RENAME}
+	}
 	for _, conn := range connections {
-		err := conn.AwaitCalls(ctx, hasClose)
+		err := conn.AwaitCalls(ctx, func(arguments oncrpc.Decoder) bool { return hasOperation(arguments, awaited) })
 		if err != nil {
 			return err
 		}
@@ -107,8 +144,8 @@ func (c *client) flushCloses(ctx context.Context, inode model.InodeID) error {
 	return nil
 }
 
-// hasClose reports whether a COMPOUND has a CLOSE or an OPEN_DOWNGRADE. Any other can be waiting for that close.
-func hasClose(arguments oncrpc.Decoder) bool {
+// hasOperation reports whether the COMPOUND with arguments has an operation with one of numbers.
+func hasOperation(arguments oncrpc.Decoder, numbers []nfsv4.NfsOpnum4) bool {
 	arguments.Bytes = arguments.Bytes[:min(len(arguments.Bytes), maxArgumentBytes)]
 	arguments.ReadOpaque(maxTagBytes)
 	arguments.ReadUint32() // the minor version
@@ -117,7 +154,7 @@ func hasClose(arguments oncrpc.Decoder) bool {
 		if err != nil {
 			return false
 		}
-		if number := operation.GetArgop(); number == nfsv4.OP_CLOSE || number == nfsv4.OP_OPEN_DOWNGRADE {
+		if slices.Contains(numbers, operation.GetArgop()) {
 			return true
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
@@ -71,6 +72,23 @@ func (l *lockState) setLock(
 ) error {
 	lock.Owner = makeOwnerID(l.owner)
 	return file.SetLock(caller, lock, session.LockOptions{Interrupt: interrupt, DeferredAdvance: &l.advance})
+}
+
+// releaseLock is setLock for an unlock. Unless publishes, it leaves the draft of the view as it is.
+func (l *lockState) releaseLock(caller session.Caller, lock model.Lock, publishes bool) error {
+	lock.Owner = makeOwnerID(l.owner)
+	options := session.LockOptions{IsUndo: !publishes, DeferredAdvance: &l.advance}
+	return l.getFile().SetLock(caller, lock, options)
+}
+
+// mayHaveWritten is false if the view has a draft without a change of the owner of l. The readers of a never-saved
+// file, and the read-write opens of any, share the view of other writers.
+func (l *lockState) mayHaveWritten() bool {
+	v := l.open.view
+	isOfOtherUser := v.draft.author != 0 && v.draft.author != model.MakeUser(l.open.uid)
+	isReader := !l.open.hasReadWriteOpen && !slices.ContainsFunc(l.ranges, isExclusive)
+	isCreatedByOther := v.draft.sequence == 0 && !l.open.hasChanged && v.file.GetStat().Revision == 0
+	return !v.file.GetStatus().IsDirty || !isOfOtherUser && !isReader && !isCreatedByOther
 }
 
 // lowerLock gives the core the weaker mode of lock after a grant that the client has not had. It publishes nothing.
@@ -155,7 +173,7 @@ func (l *lockState) convertLock(caller session.Caller, lock model.Lock) error {
 }
 
 // lowerFlock makes the flock of l no stronger than its weakest byte.
-func (l *lockState) lowerFlock(caller session.Caller) error {
+func (l *lockState) lowerFlock(caller session.Caller, publishes bool) error {
 	mode, end := l.flockMode, uint64(0)
 	for _, held := range l.ranges {
 		if held.Start == end {
@@ -169,7 +187,7 @@ func (l *lockState) lowerFlock(caller session.Caller) error {
 		return nil
 	}
 	l.flockMode = mode
-	return l.setLock(l.getFile(), caller, makeFlock(mode), nil)
+	return l.releaseLock(caller, makeFlock(mode), publishes)
 }
 
 // recordLock follows the grant or the unlock of lock.
@@ -302,7 +320,7 @@ func (c *compound) acquireLock(l *lockState, lock model.Lock, isBlocking bool) e
 		c.client.startWaiter(l, caller, lock, isNew)
 	}
 	// After an error the flock is at most stronger than the ranges, which excludes no less.
-	c.convertError(l.lowerFlock(caller))
+	c.convertError(l.lowerFlock(caller, true))
 	return err
 }
 
@@ -320,6 +338,7 @@ func (c *compound) finishGrant(l *lockState, lock model.Lock) error {
 	case err == nil:
 		v.endLag()
 		v.resetWriters()
+		v.grantTime, v.hasWrittenUnderLock = int64(clock.Now()), false
 	case len(l.listWeakerParts(lock)) == 0: // No other owner can have changed its bytes.
 		v.sizeGate.setDeadline(0)
 		return nil
@@ -350,7 +369,7 @@ func (c *compound) publishBeforeRelease(id nfsv4.Stateid4, lock model.Lock) {
 	// The core saves with the release, in one command, but knows nothing of siblings and loggers.
 	isReleased := endsExclusiveLock || len(held) > 0 && lock.Mode == model.LockNone
 	needsOwnSave := v.lag.isOutdated.Load() || v.draft.isMixed || len(file.views) > 1 || v.mayHaveLogger()
-	if isReleased && v.getContent() != nil && needsOwnSave {
+	if isReleased && v.getContent() != nil && needsOwnSave && l.mayHaveWritten() {
 		c.convertError(c.publishOpenView(v))
 	}
 	c.client.unlockFile(file)
@@ -389,9 +408,10 @@ func (c *compound) unlockRange(arguments *nfsv4.Locku4args) error {
 		c.client.cancelWaiter(l) // The unlock would also end its grant.
 	}
 	// The lock ends also if the publication fails, or goes on in the background.
-	err = l.setLock(l.getFile(), c.user.getCaller(), lock, nil)
+	publishes := l.mayHaveWritten()
+	err = l.releaseLock(c.user.getCaller(), lock, publishes)
 	c.client.recordLock(l, lock)
-	err = cmp.Or(err, l.lowerFlock(c.user.getCaller()))
+	err = cmp.Or(err, l.lowerFlock(c.user.getCaller(), publishes))
 	if err == nil {
 		c.advanceState(l.state)
 	}

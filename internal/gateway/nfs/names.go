@@ -88,10 +88,10 @@ func (c *compound) findLeavingEntry(directory *object, name string) (leaving lea
 	return leaving, err
 }
 
-func (c *compound) sendRemoval(removed *leavingEntry) (changeTime int64, err error) {
+func (c *compound) sendRemoval(removed *leavingEntry, mayBeReplaced bool) (changeTime int64, err error) {
 	return c.client.core.RemoveEntry(c.user.getCaller(), &protocol.RemoveRequest{
 		Location: removed.location, IsDirectory: removed.stat.Kind == model.KindDirectory,
-		RequiredOwner: removed.requiredOwner, CallID: c.callID,
+		RequiredOwner: removed.requiredOwner, CallID: c.callID, MayBeReplaced: mayBeReplaced,
 	})
 }
 
@@ -107,7 +107,7 @@ func (c *compound) removeEntry(name string) error {
 	if err != nil || removed.stat == nil {
 		return cmp.Or(err, remote.ErrNotFound)
 	}
-	changeTime, err := c.sendRemoval(&removed)
+	changeTime, err := c.sendRemoval(&removed, false)
 	if err != nil {
 		return err
 	}
@@ -146,7 +146,7 @@ func (c *compound) renameEntry(arguments *nfsv4.Rename4args) error {
 			RequiredSourceOwner: source.requiredOwner, RequiredTargetOwner: target.requiredOwner, CallID: c.callID,
 		})
 	case !c.deferRemoval(&source):
-		changeTime, err = c.sendRemoval(&source)
+		changeTime, err = c.sendRemoval(&source, true)
 	}
 	switch {
 	case err != nil:

@@ -261,6 +261,9 @@ func (c *openCall) openExisting(location model.Location) error {
 }
 
 func (c *openCall) openEntry(location model.Location, entry *session.Entry) (*session.File, error) {
+	if c.mode == readMode && slices.ContainsFunc(c.client.listViews(entry.Stat.Inode), (*view).isAwaitingFlush) {
+		return nil, errUnflushed
+	}
 	if entry.Stat.Revision == 0 {
 		resumed, err := c.resumeCreation(entry.Stat.Inode)
 		if resumed != nil || isTimeout(err) {

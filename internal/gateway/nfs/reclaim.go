@@ -190,6 +190,9 @@ func (v *view) restoreDraft(restored *session.File, remains *session.Remains) {
 		request := &remains.Draft.Request
 		v.draft.isRewrite, v.draft.author, v.draft.guardFiles = request.IsRewrite, request.User, request.GuardFiles
 		v.draft.wasLocked = request.Locked
+		if request.MayStayOpen {
+			v.setCloseDeadlines(len(request.GuardFiles) == 0)
+		}
 		v.draft.savedSize, v.draft.firstOffset = request.BaseSize, request.BaseSize
 		v.draft.hasTruncation, v.draft.isCommitted = request.Retained < request.BaseSize, true
 		if request.Base > 0 && restored.IsExtension() {

@@ -8,6 +8,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 // A host cannot be told that a file which it writes has become shorter or has other bytes. So the writers of a view go
@@ -19,7 +20,7 @@ import (
 //	an append     a rewrite that is still unfinished  a conflict copy
 //	any other     a truncation or a rewrite           a conflict copy
 //
-// The truncations, rewrites and edits of other hosts count alike for an append.
+// The truncations, rewrites and edits of other hosts count alike for an append, and under a lock so do their appends.
 
 // minPageBytes is the smallest page of a client, which reads back no more than its last page before an append.
 const minPageBytes = 4096
@@ -37,6 +38,8 @@ type lag struct {
 	isTruncated bool
 	// movedOffset, unless 0, is the start of the appends that the file has at another offset.
 	movedOffset uint64
+	// truncatedBytes is the content that the host can still have cached: see truncated_holders.go.
+	truncatedBytes []byte
 }
 
 // endLag follows an attempt to advance v.
@@ -47,7 +50,7 @@ func (v *view) endLag() {
 	v.lag.isOutdated.Store(false)
 	v.lag.mergesAppends.Store(false)
 	v.lag.readableOffset.Store(0)
-	v.lag.isTruncated, v.lag.movedOffset = false, 0
+	v.lag.isTruncated, v.lag.movedOffset, v.lag.truncatedBytes = false, 0, nil
 }
 
 // listSiblings returns the other views of the file of v that have writers. It requires the mutex of the openFile.
@@ -146,11 +149,17 @@ func (c *compound) publishContent(v *view, isAppend bool) error {
 	if isEditOfLog {
 		v.file.RecordAppender()
 	}
-	err := v.file.PublishDraft(caller)
+	publish := v.file.PublishDraft
+	// A lock on another file orders the appends of several hosts, but gives none of them the new end. In cluster
+	// version 4, no record tells a takeover that a view merges its appends.
+	if isAppend && v.getMode() == writeMode && (v.usage.isReclaimed || c.client.hasLockOf(c.user.uid)) {
+		publish = v.file.PublishExtension
+	}
+	err := publish(caller)
 	if err == nil && isEditOfLog {
 		c.client.recordMerge(v)
 	}
-	if !errors.Is(err, session.ErrBaseReplaced) {
+	if !errors.Is(err, session.ErrBaseReplaced) && !errors.Is(err, session.ErrBaseExtended) {
 		return err
 	}
 	if !isAppend || !v.canAppendAfterTruncation(v.file.GetNewestStat().Size) {
@@ -162,6 +171,9 @@ func (c *compound) publishContent(v *view, isAppend bool) error {
 
 // recordPublication follows that of a sibling of v, after which the file has size.
 func (v *view) recordPublication(hasTruncation, hasWrites bool, size uint64) {
+	if hasTruncation && size == 0 {
+		v.recordTruncatedBytes()
+	}
 	v.lag.isOutdated.Store(true)
 	if !hasTruncation {
 		return
@@ -187,19 +199,26 @@ func (c *client) beginMerging(v *view) {
 // continues from that, and afterwards from the stored end. So the append is neither lost nor repeated.
 func (c *compound) mergeAppend(v *view) error {
 	caller := c.user.getCaller()
+	isOverwrite, err := c.isLosingOverwrite(v)
+	if err != nil {
+		return err
+	}
+	if isOverwrite {
+		return v.file.PublishCopy(caller, true)
+	}
 	offset := max(v.lag.readableOffset.Load(), min(v.draft.firstOffset, v.draft.savedSize/minPageBytes*minPageBytes))
 	if newest, base := v.file.GetNewestStat(), v.file.GetStat().Revision; newest.Revision > base {
 		v.lag.isOutdated.Store(true)
 		v.lag.movedOffset = cmp.Or(v.lag.movedOffset, v.draft.savedSize)
 		v.lag.isTruncated = v.lag.isTruncated || newest.AppendBase > base || v.lag.movedOffset == 0 || !v.mayHaveLogger()
 		// Nothing else shortens the description of content that is no revision. A reader keeps it while it is short.
-		if v.getMode() == writeMode || isLongSnapshot(v.file.DescribeContent()) {
+		if v.getMode() == writeMode && version.GetActive() >= 5 || isLongSnapshot(v.file.DescribeContent()) {
 			v.lag.isTruncated = true
 			v.lag.readableOffset.Store(offset)
 			v.file.DropBytesBelow(offset)
 		}
 	}
-	err := v.file.StageDraft(caller)
+	err = v.file.StageDraft(caller)
 	if err == nil {
 		err = c.client.storeEnd(v, v.file.DescribeContent())
 	}
@@ -207,6 +226,35 @@ func (c *compound) mergeAppend(v *view) error {
 		return err
 	}
 	return v.file.PublishAppend(caller)
+}
+
+// isLosingOverwrite reports whether the append of v can be the rest of an overwrite whose start has equalled the saved
+// bytes, which the file no longer has. Within the last page, only the writer's earlier appends tell the two apart.
+func (c *compound) isLosingOverwrite(v *view) (bool, error) {
+	d := &v.draft
+	if !d.mayBeOverwrite && (d.firstOffset >= d.savedSize || v.usage.hasAppended) {
+		return false, nil
+	}
+	newest, err := c.client.core.GetStat(v.file.GetFileRef())
+	if err != nil {
+		return false, remote.IgnoreGone(err)
+	}
+	base := v.file.GetStat().Revision
+	isReplaced := newest.RewriteRevision > base || newest.AppendBase > base && newest.Size < d.savedSize
+	return isReplaced && (d.mayBeOverwrite || newest.Size > 0), nil
+}
+
+// hasLostEdit reports whether v has written an edit in place that can only become a conflict copy. It follows a
+// staging, whose reply has the newest revision.
+func (c *client) hasLostEdit(v *view, uid uint32) bool {
+	d, base, newest := &v.draft, v.file.GetSavedSnapshot().Stat, v.file.GetNewestStat()
+	if !d.isEdit || d.isRewrite || !v.file.GetStatus().HasWrites || v.file.HasCopy() || base.Revision == 0 ||
+		newest.Revision <= base.Revision || newest.ImportRevision > base.Revision {
+		return false
+	}
+	// Written bytes beat a mere truncation, and the edits of lock holders can merge.
+	hasWrites := newest.Size >= base.Size || newest.Size > 0 && newest.RewriteRevision > base.Revision
+	return v.lag.isTruncated || hasWrites && !c.hasLockOf(uid) && !v.hasLock()
 }
 
 // resumeAppends follows the end of a draft of v. It commits the appends that have waited for that again.

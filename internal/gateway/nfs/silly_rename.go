@@ -17,7 +17,8 @@ import (
 // reaches neither other hosts nor the bucket. Linux ignores the failure of its later REMOVE.
 //
 // A recent client unlinks an open file without that, so its silly rename of one precedes a RENAME onto the name. The
-// file then keeps its name until that replaces it, atomically.
+// file then keeps its name until that replaces it, atomically. After any other silly rename, the lookups of other hosts
+// wait until the host has answered a callback, and its RENAME has applied if it has sent one.
 
 // sillyNamePattern matches the fileid and a counter.
 var sillyNamePattern = regexp.MustCompile(`^\.nfs([0-9a-f]{16})[0-9a-f]{8}$`)

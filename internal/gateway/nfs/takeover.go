@@ -221,6 +221,7 @@ func (c *compound) publishRemains(t *takeover, remains session.Remains) error {
 	defer restored.Close()
 	v := &view{handle: fileHandle{inode: remains.GetFileRef().Inode}}
 	v.mode.Store(uint32(writeMode))
+	v.usage.isReclaimed = true
 	for handle, stored := range t.storedViews {
 		if remains.Draft != nil && session.HasLabel(remains.Draft.Request.DraftID, makeDraftLabel(handle)) {
 			v.handle = handle

@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 // A client has one page cache for each file handle, and opens a file by the handle that it has cached for the name.
@@ -57,8 +58,9 @@ type view struct {
 	isChanging atomic.Bool
 	// readTime, on clock.Now, is that of the start or the end of the last READ.
 	readTime atomic.Int64
-	// closeDeadline, on clock.Now, is 0 unless expectClose has been called for the draft.
-	closeDeadline atomic.Int64
+	// closeDeadline, on clock.Now, is 0 unless expectClose has been called for the draft. So is flushDeadline, unless
+	// that was for a rename.
+	closeDeadline, flushDeadline atomic.Int64
 	// The mutex of the openFile guards these. hasOnlyLockedEdits describes the revisions since that of a
 	// reclaimed handle.
 	hasOnlyLockedEdits bool
@@ -69,6 +71,9 @@ type view struct {
 	lag                lag
 	formerEnd          *formerEnd
 	sizeGate           sizeGate
+	// grantTime, on clock.Now, is that of the last grant of a lock, after which the host drops its pages.
+	grantTime           int64
+	hasWrittenUnderLock bool
 }
 
 // usage is what the requests have shown of the writers of a view. The mutex of the openFile guards it.
@@ -76,6 +81,10 @@ type usage struct {
 	// hasAppended means that an append has been published. hasOverwritten is set by an exclusive create, a rewrite, and
 	// any edit in place but that of a lock holder beside a logger.
 	hasAppended, hasOverwritten bool
+	// exclusiveCreator is the open that has created the file with O_EXCL, or nil. hasUncommittedChild means that no
+	// commit of written bytes has followed the last write-only open: see acceptsChild.
+	exclusiveCreator    *openState
+	hasUncommittedChild bool
 	// hasLogger means that a writer has appended without a lock: see loggers.go.
 	hasLogger bool
 	// lacksCreate means that the first open is known to have no O_CREAT, as that of cp.
@@ -123,6 +132,8 @@ func (v *view) accepts(call *openCall, truncates bool, newest *model.Stat) bool 
 			!hasOtherUser && !v.getMode().hasWrite() && !v.file.GetStatus().IsDirty && stat.Revision >= newest.Revision
 	case mode == readWriteMode && v.getMode() == readWriteMode:
 		return true // SQLite needs the connections of a process to share their cache and their locks.
+	case isNeverSaved && v.acceptsChild(call):
+		return true
 	case !v.getMode().hasWrite(), truncates, stat.Revision < newest.Revision:
 		return false
 	case mode == writeMode && call.lacksCreate() && (stat.Size == 0 || v.usage.hasRefusedTruncation):
@@ -135,8 +146,16 @@ func (v *view) accepts(call *openCall, truncates bool, newest *model.Stat) bool 
 		return false
 	}
 	// No OPEN shows O_APPEND, and only appenders that share a view keep the order of their cached writes.
-	mayBeAppenders := mode == writeMode && v.getMode() == writeMode && !call.lacksCreate() && !v.usage.lacksCreate
-	return v.isLog() || mayBeAppenders
+	// A gateway of cluster version 4 could not continue the appends of separate views.
+	mayBeAppenders := !call.lacksCreate() && !v.usage.lacksCreate || version.GetActive() < 5
+	return v.isLog() || mode == writeMode && v.getMode() == writeMode && mayBeAppenders
+}
+
+// acceptsChild reports whether call is the only writer to which the creator of a temporary file, who reads the result
+// through its own descriptor, has passed the name. A previous one must have committed, as its close does.
+func (v *view) acceptsChild(call *openCall) bool {
+	creator := v.usage.exclusiveCreator
+	return creator != nil && creator.hasReadWriteOpen && creator.uid == call.user.uid && !v.usage.hasUncommittedChild
 }
 
 // findJoinedView returns the view that an open joins, or nil. It prefers one with writers.

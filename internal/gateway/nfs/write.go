@@ -35,6 +35,8 @@ type draft struct {
 	isEdit, isRewrite bool
 	// firstOffset is the least offset of a WRITE, before its unchanged start was removed.
 	firstOffset uint64
+	// mayBeOverwrite means that this start is longer than that of an append.
+	mayBeOverwrite bool
 	// hasTruncation means that the draft removes bytes. isCommitted means that a commit has followed its last change.
 	hasTruncation, isCommitted bool
 	// isOpenRewrite means that an open has begun the rewrite. hasUnmatchedResize means that no open for writing has
@@ -65,6 +67,9 @@ func (v *view) isEditing() bool { return v.draft.isEdit && v.file.GetStatus().Is
 // beginChange precedes each change of the content of v by writer.
 func (c *client) beginChange(v *view, writer *user) {
 	author := model.MakeUser(writer.uid)
+	if !v.file.GetStatus().IsDirty { // The core can have published the previous draft by itself.
+		v.clearCloseDeadlines()
+	}
 	if !v.file.GetStatus().IsDirty || v.draft.sequence == 0 {
 		stat := v.file.GetStat()
 		v.draft = draft{savedSize: stat.Size, isEdit: stat.Revision == 0, sequence: c.changeCount.Add(1),
@@ -223,16 +228,20 @@ func (c *compound) writeFile(arguments *nfsv4.Write4args) error {
 }
 
 func (c *compound) writeView(v *view, open *openState, data []byte, offset uint64) error {
+	err := c.followTruncation(v, data, offset)
+	if err != nil {
+		return err
+	}
 	if appended := c.takeFormerAppend(v, data, offset); appended != nil {
 		data, offset = appended, v.file.GetStat().Size
 	}
-	firstOffset := offset
+	firstOffset, isRepeated := offset, v.usage.isReclaimed
 	data, offset = v.trimSavedBytes(data, offset)
 	data = v.trimMovedBytes(data, offset)
 	if len(data) == 0 {
 		return nil
 	}
-	err := c.clearPrivileges(v)
+	err = c.clearPrivileges(v)
 	mayBeRewrite := v.usage.mayBeRewrite && !v.file.GetStatus().IsDirty
 	if err == nil && mayBeRewrite {
 		err = c.beginRewrite(v)
@@ -251,6 +260,9 @@ func (c *compound) writeView(v *view, open *openState, data []byte, offset uint6
 	} else {
 		c.recordAppend(v, open)
 	}
+	// An appender repeats only the start of the last page, and after a takeover what it has not seen committed.
+	isBelowLastPage := firstOffset < d.savedSize/minPageBytes*minPageBytes
+	d.mayBeOverwrite = d.mayBeOverwrite || isBelowLastPage && !isRepeated
 	d.firstOffset, v.usage.isReclaimed = min(d.firstOffset, firstOffset), v.usage.isReclaimed && !d.isEdit
 	d.isEdit = d.isEdit || err != nil || offset < d.savedSize || len(d.appended) == maxAppendedRangeCount
 	if !d.isEdit {
@@ -394,9 +406,12 @@ func (c *compound) commitView(v *view) error {
 	}
 	d := &v.draft
 	d.isCommitted = true
+	v.usage.hasUncommittedChild = v.usage.hasUncommittedChild && !v.file.GetStatus().HasWrites
 	switch {
 	case v.isAppending() && c.client.mustAwaitTruncation(v):
 		d.isAwaitingTruncation = true
+	case v.isAwaitingFlush() && v.file.GetStatus().HasWrites && v.file.GetStat().Revision == 0:
+		return c.publishOpenView(v) // A rename first saves what its caller has written.
 	case d.isMixed && v.file.GetStatus().HasWrites, d.isPureAppend():
 		if d.hasTruncation {
 			return c.publishOpenView(v)
@@ -404,6 +419,11 @@ func (c *compound) commitView(v *view) error {
 		return c.publishView(v)
 	}
 	err := v.file.StageDraft(c.user.getCaller())
+	if err == nil && c.client.hasLostEdit(v, c.user.uid) { // Linux ignores the error of a CLOSE.
+		c.client.forgetDraft(v)
+		c.client.failureCount.Add(1)
+		return v.file.PublishCopy(c.user.getCaller(), true)
+	}
 	state := v.file.GetStatus()
 	isResize := state.IsDirty && !d.isRewrite && v.file.GetStat().Revision > 0
 	c.client.setCommitted(v, err == nil && !d.isAwaitingTruncation && (state.HasWrites || isResize))
@@ -412,7 +432,7 @@ func (c *compound) commitView(v *view) error {
 
 func (c *compound) publishView(v *view) error {
 	c.client.forgetDraft(v)
-	defer v.closeDeadline.Store(0)
+	defer v.clearCloseDeadlines()
 	wasDirty, isAppend := v.file.GetStatus().IsDirty, v.isAppending()
 	err := c.saveView(v)
 	if wasDirty {
@@ -463,7 +483,7 @@ func (c *compound) publishGuardedViews(locked *view, grantSequence uint64) (err 
 		case isCommitted:
 			err = cmp.Or(err, c.publishOpenView(v))
 		case v.draft.isRewrite && (v.isEditing() || v.usage.mayBeRewrite):
-			c.expectClose(v)
+			c.expectClose(v, locked.handle.inode)
 		}
 		owner.unlockFile(file)
 	}

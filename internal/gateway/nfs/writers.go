@@ -23,6 +23,12 @@ func (o *openState) recordWriter(call *openCall) {
 	w := &o.writers
 	w.count, o.view.draft.hasUnmatchedResize = w.count+1, false
 	w.isCloseHidden, w.mayTruncate = o.getStrongestMode() >= call.mode, call.mode == readWriteMode || call.isReopen
+	if call.isExclusive {
+		o.view.usage.exclusiveCreator = o
+	} else if call.mode == writeMode && o.view.file != nil && o.view.file.GetStat().Revision == 0 {
+		w.mayTruncate = w.mayTruncate || o.view.acceptsChild(call)
+		o.view.usage.hasUncommittedChild = true
+	}
 	if call.isReclaim && o.view.isLog() { // It stands for any number of descriptors.
 		w.count, w.isCloseHidden = w.count+1, true
 	}

@@ -65,6 +65,7 @@ func registerAdoption(registry *statemachine.Registry) {
 	ClaimHost.Handle(registry, claimHost)
 	ListInventory.Handle(registry, listInventory)
 	CheckStandby.Handle(registry, checkStandby)
+	FindLockHolder.Handle(registry, findLockHolder)
 	StoreViews.Handle(registry, storeViews)
 	registerRefusedCalls(registry)
 	registerReservations(registry)

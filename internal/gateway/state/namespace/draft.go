@@ -19,6 +19,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple StagedDraft DraftEnd
+//msgp:ignore DraftRef
 
 const (
 	tableDraft      = 0x6a // epoch, draft id: StagedDraft
@@ -141,12 +142,24 @@ func (d *StagedDraft) mayPrecedeClose(reader kv.Reader) bool {
 	return lease != nil && lease.IsClaimed && (request.Size > 0 || request.MayStayOpen) && !request.Locked
 }
 
-// VisitExpectedCloses visits the file of each draft that can precede a close.
-func VisitExpectedCloses(reader kv.Reader, visit func(host string, file model.FileRef)) {
+// DraftRef names a staged draft.
+type DraftRef struct {
+	Epoch   model.LeaseEpoch
+	DraftID uint64
+}
+
+// HasLiveDraft reports whether the shard has the draft ref, and its host can still publish that.
+func HasLiveDraft(reader kv.Reader, ref DraftRef) bool {
+	lease := GetLease(reader, ref.Epoch)
+	return lease != nil && !lease.Fenced && reader.Get(makeDraftKey(ref.Epoch, ref.DraftID)) != nil
+}
+
+// VisitExpectedCloses visits the request of each draft that can precede a close.
+func VisitExpectedCloses(reader kv.Reader, visit func(host string, request *protocol.SaveRequest)) {
 	kv.ScanPrefix(reader, []byte{tableDraft}, func(_, value []byte) bool {
 		draft := kv.DecodeRecord[StagedDraft](slices.Clone(value))
 		if draft.mayPrecedeClose(reader) {
-			visit(draft.Command.Origin.Host, draft.Command.Request.File)
+			visit(draft.Command.Origin.Host, &draft.Command.Request)
 		}
 		return true
 	})

@@ -1,0 +1,86 @@
+package nfs
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnlockOfAnotherUserDoesNotPublishANewFile(t *testing.T) {
+	f := newFixture(t)
+	h := f.mountHost(0)
+	h.runSource(defineOpens + `
+		set_user(1000)
+		os.umask(0)
+		scan = open_rewrite("scan")
+		os.write(scan, b"half")`)
+	h.startProcess().runSource(`
+		set_user(1001)
+		for flags, mode in (os.O_RDONLY, fcntl.LOCK_SH), (os.O_RDWR, fcntl.LOCK_EX):
+			scan = os.open("scan", flags)
+			fcntl.flock(scan, mode)
+			assert_equal(os.read(scan, 10), b"half")
+			fcntl.flock(scan, fcntl.LOCK_UN)
+			os.close(scan)`)
+	h.runSource(`run_shell("flock -s scan true")`)
+	f.requireContent("scan", "")
+	h.runSource(`os.write(scan, b" and rest"); os.close(scan)`)
+	f.requireContent("scan", "half and rest")
+}
+
+func TestCreatorReadsWhatItsChildHasWrittenToATemporaryFile(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("source", "copied")
+	f.mountHost(1).runSource(`
+		temporary = os.open("temporary", os.O_RDWR | os.O_CREAT | os.O_EXCL)
+		for script, expected in ("cp source", b"copied"), ("echo 2 >", b"2\n"), ("cp source", b"copied"):
+			run_shell(script + " temporary")
+			assert_equal(os.pread(temporary, 10, 0), expected)
+		os.close(temporary)`)
+	f.requireContent("temporary", "copied")
+	require.Empty(t, f.listConflictCopies())
+}
+
+func TestConcurrentWritersOfATemporaryFileDoNotMix(t *testing.T) {
+	f := newFixture(t)
+	f.mountHost(2).runSource(defineOpens + `
+		temporary = os.open("temporary", os.O_RDWR | os.O_CREAT | os.O_EXCL)
+		first, second = open_rewrite("temporary"), open_rewrite("temporary")
+		os.write(first, b"aaaaaaaa")
+		os.write(second, b"bbbb")
+		for descriptor in first, temporary, second:
+			get_errno(os.close, descriptor)`)
+	f.requireContent("temporary", "aaaaaaaa")
+	f.waitForConflictCopy("bbbb")
+}
+
+func TestAppendsOfSeveralHostsMergeUnderALockFile(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("lock", "")
+	f.writeFile("log", "old,")
+	hosts, expected := []*host{f.mountHost(0), f.mountHost(1)}, "old,"
+	for _, h := range hosts {
+		h.runSource(defineOpens + `
+		lock, log = os.open("lock", os.O_RDWR), open_log("log")`)
+	}
+	for turn := range 6 {
+		hosts[turn%2].runSource(fmt.Sprintf(`
+		fcntl.flock(lock, fcntl.LOCK_EX)
+		write_synced(log, b"%d,")
+		fcntl.flock(lock, fcntl.LOCK_UN)`, turn))
+		expected += fmt.Sprintf("%d,", turn)
+	}
+	f.requireContent("log", expected)
+	require.Empty(t, f.listConflictCopies())
+}
+
+// In cluster version 4 the stored end of a view has no mark, so it equals the snapshot of this idle one.
+func TestReclaimedAppenderFollowsOtherAppends(t *testing.T) {
+	f, h := newLogFixture(t)
+	h.SetTarget(f.cluster.Info.NFSAddresses[1])
+	h.runSource(`write_synced(log, b"b,")`)
+	f.appendBytes("log", "other,")
+	h.runSource(`write_synced(log, b"c,")`)
+	f.requireContent("log", "old,a,b,other,c,")
+}
