@@ -390,6 +390,14 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [An NFS takeover changed the result of a call](bugs/nfs-takeover-changed-answers.md)
 - [Other hosts missed an NFS rewrite after an unlock or a rename](bugs/nfs-unflushed-at-unlock-or-rename.md)
 - [The writers of one NFS host mixed their bytes, or undid truncations](bugs/nfs-writers-of-one-host.md)
+- [Appends beside a locked editor of the same NFS host were lost](bugs/nfs-appends-beside-a-locked-editor.md)
+- [An NFS append followed a truncation, but not another append](bugs/nfs-appends-did-not-merge-with-appends.md)
+- [An NFS close hid the loss of an edit](bugs/nfs-close-hid-a-lost-edit.md)
+- [An NFS lock holder lost its write after it had emptied its file by name](bugs/nfs-holder-lost-its-write-after-a-truncation.md)
+- [The end of an NFS overwrite was appended to another host's rewrite](bugs/nfs-overwrite-passed-for-an-append.md)
+- [The creator of an NFS temporary file read it as empty after its child had filled it](bugs/nfs-temporary-file-stayed-empty.md)
+- [A wait for an NFS close timed out, and gave old or empty content](bugs/nfs-timeout-gave-old-content.md)
+- [The unlock of a reader published half of another user's new file](bugs/nfs-unlock-published-another-users-file.md)
 - [A write with RWF_NOAPPEND went to the end of the file](bugs/noappend-write.md)
 - [Commands confused the object `out` with the directory `out/`](bugs/object-beside-directory-in-commands.md)
 - [A PUT was dropped while its object was moved away and back](bugs/object-moved-away-and-back.md)

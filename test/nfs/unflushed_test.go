@@ -67,7 +67,8 @@ func TestRenameDuringAWritebackShowsNoPartialFile(t *testing.T) {
 	arguments.Openhow = &nfsv4.Openflag4_OPEN4_CREATE{How: &nfsv4.Createhow4_GUARDED4{}}
 	file, err := client.OpenFile(ctx, directory, arguments)
 	require.NoError(t, err)
-	_, err = file.Call(ctx, &nfsv4.NfsArgop4_OP_WRITE{Opwrite: nfsv4.Write4args{Stateid: file.StateID, Data: []byte("ha")}})
+	unstableWrite := nfsv4.Write4args{Stateid: file.StateID, Data: []byte("ha")}
+	_, err = file.Call(ctx, &nfsv4.NfsArgop4_OP_WRITE{Opwrite: unstableWrite})
 	require.NoError(t, err)
 	_, err = client.Call(ctx, nfsclient.PutHandle(directory), &nfsv4.NfsArgop4_OP_SAVEFH{},
 		&nfsv4.NfsArgop4_OP_RENAME{Oprename: nfsv4.Rename4args{Oldname: "temporary", Newname: "report"}})

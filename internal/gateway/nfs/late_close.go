@@ -131,7 +131,8 @@ func (c *client) flushCloses(ctx context.Context, inode model.InodeID) error {
 		}
 	}
 	awaited := []nfsv4.NfsOpnum4{nfsv4.OP_CLOSE, nfsv4.OP_OPEN_DOWNGRADE} // Any other call can be waiting for these.
-	if inode == 0 {                                                       // The question is that for the second half of a replacement: see silly_rename.go.
+	// The inode 0 stands for the second half of a replacement: see silly_rename.go.
+	if inode == 0 {
 		awaited = []nfsv4.NfsOpnum4{nfsv4.OP_RENAME}
 	}
 	for _, conn := range connections {
