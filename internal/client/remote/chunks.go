@@ -20,7 +20,52 @@ import (
 // The gateways keep each chunk that a host has written or pinned until it releases the chunk, so that a
 // pause or a partition loses no write.
 
-const maxPinBatchLength = 4096
+const (
+	maxPinBatchLength = 4096
+	// The crash of a host leaves its holds for chunkref.HoldDuration. So between two pins, it releases the chunks that no
+	// handle needs as soon as they have earlyReleaseBytes.
+	earlyReleaseBytes    = 32 << 20
+	earlyReleaseInterval = time.Second
+)
+
+// awaitPinRound returns after Lease.PinInterval, or the error of c.Context. It makes the early releases, which must not
+// overtake a pin.
+func (c *Client) awaitPinRound() error {
+	for roundTime := clock.Now() + c.terms.PinInterval; ; c.releaseChunksEarly() {
+		err := clock.Sleep(c.ctx, min(roundTime-clock.Now(), earlyReleaseInterval))
+		if err != nil || clock.Now() >= roundTime {
+			return err
+		}
+	}
+}
+
+func (c *Client) releaseChunksEarly() {
+	c.background.RLock()
+	defer c.background.RUnlock()
+	releaseTimes := c.listReleasableChunks(clock.Now())
+	if sumChunkSizes(releaseTimes) < earlyReleaseBytes {
+		return
+	}
+	for _, ref := range c.observer.ListUsedChunks() {
+		delete(releaseTimes, ref)
+	}
+	if sumChunkSizes(releaseTimes) < earlyReleaseBytes {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, c.terms.PinInterval/4)
+	defer cancel()
+	var calls errgroup.Group
+	calls.SetLimit(MaintenanceParallelism)
+	c.startPins(ctx, &calls, releaseTimes, nil)
+	_ = calls.Wait() // The next round repeats them.
+}
+
+func sumChunkSizes(chunks map[chunkref.Ref]time.Duration) (size uint64) {
+	for ref := range chunks {
+		size += uint64(ref.Size)
+	}
+	return size
+}
 
 // recordHolds follows the reply to a request with holder, for which the gateway has stored holds on the
 // chunks of base. Their release is delayed, so that it follows the creation of the handle.
@@ -66,13 +111,30 @@ func (c *Client) pinChunks(
 	ctx context.Context, calls *errgroup.Group, now time.Duration, listUsed func() []chunkref.Ref,
 ) {
 	// A new chunk is in its handle before it is in c.heldChunks, so this order releases none too early.
-	isUsed, releaseTimes := map[chunkref.Ref]bool{}, map[chunkref.Ref]time.Duration{}
+	releaseTimes := c.listReleasableChunks(now)
+	c.startPins(ctx, calls, releaseTimes, listUsed())
+}
+
+// listReleasableChunks returns the held chunks whose release time is not after now, with that time.
+func (c *Client) listReleasableChunks(now time.Duration) map[chunkref.Ref]time.Duration {
+	releaseTimes := map[chunkref.Ref]time.Duration{}
 	for key, value := range c.heldChunks.Range {
-		if ref, releaseTime := key.(chunkref.Ref), value.(time.Duration); releaseTime <= now {
-			isUsed[ref], releaseTimes[ref] = false, releaseTime
+		if releaseTime := value.(time.Duration); releaseTime <= now {
+			releaseTimes[key.(chunkref.Ref)] = releaseTime
 		}
 	}
-	for _, ref := range listUsed() {
+	return releaseTimes
+}
+
+// startPins adds to calls the requests that pin used, and release the other chunks of releaseTimes.
+func (c *Client) startPins(
+	ctx context.Context, calls *errgroup.Group, releaseTimes map[chunkref.Ref]time.Duration, used []chunkref.Ref,
+) {
+	isUsed := map[chunkref.Ref]bool{}
+	for ref := range releaseTimes {
+		isUsed[ref] = false
+	}
+	for _, ref := range used {
 		isUsed[ref] = true
 	}
 	refsByShard := map[statemachine.ShardID][]chunkref.Ref{}

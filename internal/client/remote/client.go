@@ -228,7 +228,7 @@ func (c *Client) NewCallContext() context.Context {
 // keepFiles keeps the gateways from reclaiming the chunks and forwarding records that open files need.
 func (c *Client) keepFiles() {
 	defer c.releaseChunks()
-	for clock.Sleep(c.ctx, c.terms.PinInterval) == nil {
+	for c.awaitPinRound() == nil {
 		c.background.RLock()
 		ctx, cancel := context.WithTimeout(c.ctx, c.terms.PinInterval)
 		var calls errgroup.Group

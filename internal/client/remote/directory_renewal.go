@@ -23,7 +23,7 @@ type directoryRenewals struct {
 	dirlease.Rounds
 	// isUsed means that the cache was used in the current interval. isPeriodic means that the rounds are running.
 	isUsed, isPeriodic atomic.Bool
-	// lookups has those of cached directories whose renewal has failed.
+	// lookups has those of directories whose renewal has failed or whose lease was reset.
 	lookups workqueue.ResultCoalescer[model.Location, Entry]
 }
 

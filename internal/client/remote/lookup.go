@@ -63,7 +63,9 @@ func (c *Client) LookupName(ctx context.Context, location model.Location, option
 	switch {
 	case isLeased:
 		return Entry{Snapshot: &model.Snapshot{Stat: cached}}, nil
-	case cached.Inode != 0:
+	case cached.Inode != 0,
+		// A new leader resets the lease, which drops the directory from the cache.
+		options.Open == nil && !c.config.Strict && c.ExpectsDirectory(location.Directory):
 		return c.lookupExpiredDirectory(ctx, location, options)
 	}
 	return c.fetchName(ctx, location, options)

@@ -17,6 +17,21 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
+// connectToHandler returns a Client without a lease, whose only gateway serves method with handler.
+func connectToHandler[Request, Response any](
+	t *testing.T, method rpc.Method[Request, Response],
+	handler func(context.Context, *rpc.Conn, *Request) (*Response, error),
+) *Client {
+	cluster := shardtest.Start(t, shardtest.Options{NodeCount: 1, Register: func(*statemachine.Registry) {},
+		Setup: func(node *shard.Node) func(context.Context) {
+			rpc.Handle(node.Mux(), method, pki.RoleHost, handler)
+			return nil
+		}})
+	client := &Client{ctx: t.Context(), router: cluster.NewRouter(pki.Identity{Role: pki.RoleHost, Name: "host"}, nil)}
+	require.NoError(t, client.router.Connect(t.Context()))
+	return client
+}
+
 func TestNameIsReportedAgainOnlyAfterItsUnansweredReport(t *testing.T) {
 	reports, released := make(chan []model.Location, 8), make(chan struct{})
 	serveSlowly := func(ctx context.Context, _ *rpc.Conn, report *protocol.UsedNames) (*wire.Empty, error) {
@@ -27,13 +42,7 @@ func TestNameIsReportedAgainOnlyAfterItsUnansweredReport(t *testing.T) {
 		}
 		return nil, nil
 	}
-	cluster := shardtest.Start(t, shardtest.Options{NodeCount: 1, Register: func(*statemachine.Registry) {},
-		Setup: func(node *shard.Node) func(context.Context) {
-			rpc.Handle(node.Mux(), mountrpc.ReportUsedNames, pki.RoleHost, serveSlowly)
-			return nil
-		}})
-	client := &Client{ctx: t.Context(), router: cluster.NewRouter(pki.Identity{Role: pki.RoleHost, Name: "host"}, nil)}
-	require.NoError(t, client.router.Connect(t.Context()))
+	client := connectToHandler(t, mountrpc.ReportUsedNames, serveSlowly)
 	popular := model.Location{Directory: model.RootDirectory, Name: "popular"}
 	other := model.Location{Directory: model.RootDirectory, Name: "other"}
 

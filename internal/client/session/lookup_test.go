@@ -14,6 +14,14 @@ import (
 )
 
 func TestLookupsOfADirectoryThatWaitForALeaderShareOneCall(t *testing.T) {
+	checkSharedLookups(t, false)
+}
+
+func TestLookupsOfADirectoryThatAResetHasDroppedShareOneCall(t *testing.T) {
+	checkSharedLookups(t, true)
+}
+
+func checkSharedLookups(t *testing.T, isDropped bool) {
 	t.Parallel()
 	const callerCount = 200
 	cluster := startCluster(t)
@@ -34,6 +42,9 @@ func TestLookupsOfADirectoryThatWaitForALeaderShareOneCall(t *testing.T) {
 		_, remaining := local.Remote().GetLeasedDirectory(location)
 		return remaining <= 0
 	})
+	if isDropped {
+		local.Remote().DropDirectory(model.FileRef{Location: location, Inode: created.Inode})
+	}
 	var callers sync.WaitGroup
 	for range callerCount {
 		callers.Go(func() {

@@ -197,7 +197,7 @@ func (e *endpoint) exchange(
 	signingTime := cmp.Or(connection.serverTime, e.serverTime.Load()).bootTime.Add(cmp.Or(request.issuedAt, now))
 	connection.head = e.signer.appendHead(connection.head[:0], request, credentials, signingTime)
 	bodyBytes := request.countBodyBytes()
-	timeout += request.extraTimeout + time.Duration(bodyBytes+len(request.destination))*(time.Second/minBytesPerSecond)
+	timeout += request.extraTimeout + time.Duration(bodyBytes+request.expectedBytes)*(time.Second/minBytesPerSecond)
 	response, err := connection.exchange(ctx, request, timeout, hedge)
 	if err != nil {
 		return nil, newTransportError(request, true, err)

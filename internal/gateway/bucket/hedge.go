@@ -23,6 +23,8 @@ type hedge struct {
 	timeout  time.Duration
 	// dueTime is on clock.Now.
 	dueTime time.Duration
+	// isRepeated means that a further attempt follows timeout after each failure.
+	isRepeated bool
 
 	// timer is nil until startTimer. ctx then ends with either attempt.
 	timer  *time.Timer
@@ -36,13 +38,19 @@ type attemptResult struct {
 	err      error
 }
 
-// sendHedged is sendOnce, with a second attempt beside a slow read of known size.
+// sendHedged is sendOnce, with a second attempt beside a slow read of known size. Beside a listing with
+// slowListingTimeout it makes short attempts, because the store may have lost that request.
 func (e *endpoint) sendHedged(ctx context.Context, request *request, timeout time.Duration) (*response, error) {
-	if request.operation != headObject && request.operation != getObjectRange {
+	delay := hedgeDelay + time.Duration(request.expectedBytes)*hedgeDelayPerByte
+	isRepeated, secondTimeout := timeout == slowListingTimeout, timeout
+	if isRepeated {
+		delay, secondTimeout = retriedTimeout, retriedTimeout
+	} else if request.operation != headObject && request.operation != getObjectRange {
 		return e.sendOnce(ctx, request, timeout)
 	}
-	delay := hedgeDelay + time.Duration(len(request.destination))*hedgeDelayPerByte
-	second := &hedge{endpoint: e, request: request, timeout: timeout, dueTime: clock.Now() + delay}
+	second := &hedge{
+		endpoint: e, request: request, timeout: secondTimeout, dueTime: clock.Now() + delay, isRepeated: isRepeated,
+	}
 	response, err := e.sendAttempt(ctx, request, timeout, second)
 	if second.timer == nil {
 		return response, err
@@ -52,9 +60,6 @@ func (e *endpoint) sendHedged(ctx context.Context, request *request, timeout tim
 	result := second.result.Load()
 	if result == nil {
 		return response, err
-	}
-	if result.err == nil {
-		copy(request.destination, result.response.body)
 	}
 	return result.response, result.err
 }
@@ -66,21 +71,26 @@ func (h *hedge) startTimer(ctx context.Context) context.Context {
 	}
 	if h.timer == nil {
 		h.ctx, h.cancel = context.WithCancel(ctx)
-		h.timer = time.AfterFunc(h.dueTime-clock.Now(), h.sendRequest)
+		h.timer = time.AfterFunc(h.dueTime-clock.Now(), h.sendRequests)
 	}
 	return h.ctx
 }
 
-// sendRequest can outlive sendHedged.
+// sendRequests can outlive sendHedged.
+func (h *hedge) sendRequests() {
+	h.sendRequest()
+	for h.isRepeated && clock.Sleep(h.ctx, h.timeout) == nil {
+		h.sendRequest()
+	}
+}
+
 func (h *hedge) sendRequest() {
 	if !h.endpoint.hedgeLimit.Allow() {
 		return
 	}
 	hedgedRequests.Inc()
 	repeated := *h.request
-	if repeated.destination != nil {
-		repeated.destination = make([]byte, len(repeated.destination))
-	}
+	repeated.reserveBuffer = nil
 	response, err := h.endpoint.sendOnce(h.ctx, &repeated, h.timeout)
 	if !IsTransient(err) {
 		h.result.Store(&attemptResult{response, err})

@@ -25,23 +25,23 @@ func isOverwritable(source *model.ObjectRef) bool {
 
 // readOverwritable sends the read of source, and returns status.DataLoss if its version id now names other bytes.
 // SeaweedFS compares If-Match with the current version, so a refusal is checked against the ETag of the version itself.
-func (c *Client) readOverwritable(ctx context.Context, read *request, source *model.ObjectRef) error {
+func (c *Client) readOverwritable(ctx context.Context, read *request, source *model.ObjectRef) (*response, error) {
 	conditional := *read
 	conditional.headers = append(slices.Clone(read.headers), field{"if-match", source.ETag})
-	if _, err := c.sendRead(ctx, &conditional, source); !status.Is(err, status.Stale) {
-		return err
+	if response, err := c.sendRead(ctx, &conditional, source); !status.Is(err, status.Stale) {
+		return response, err
 	}
 	overwritten := status.Errorf(status.DataLoss, "the unversioned object %q was overwritten", source.Key)
 	if isLost, err := c.isOverwritten(ctx, source); isLost {
-		return overwritten
+		return nil, overwritten
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := c.sendRead(ctx, read, source)
 	if err == nil && decodeObject(source.Key, response.header).ETag != source.ETag {
-		return overwritten
+		return nil, overwritten
 	}
-	return err
+	return response, err
 }
 
 func (c *Client) isOverwritten(ctx context.Context, source *model.ObjectRef) (bool, error) {

@@ -25,7 +25,7 @@ const (
 	// maxIdleCount exceeds the concurrency of a gateway. Below that, each burst of requests would
 	// close connections and open new ones, until no ephemeral port is left.
 	maxIdleCount = 8192
-	// maxResponseBytes bounds a response body that has no destination buffer.
+	// maxResponseBytes bounds a response body without request.expectedBytes.
 	maxResponseBytes = 256 << 20
 	// maxCoalescedBytes is the largest request body that is copied, to share a TLS record with the head.
 	maxCoalescedBytes = 16 << 10
@@ -169,7 +169,7 @@ func (c *connection) readResponse(request *request) (result *response, isReusabl
 	}
 	result = &response{httpStatus: head.httpStatus, header: head.header, headerTime: clock.Now()}
 	if request.operation.method != http.MethodHead {
-		result.body, err = readBody(&head, body, request.destination)
+		result.body, err = readBody(&head, body, request)
 	}
 	if err != nil {
 		return nil, false, err
@@ -192,11 +192,14 @@ func (c *connection) readOtherHead(request *request) (*http.Response, error) {
 	return parsed, err
 }
 
-func readBody(head *plainHead, body io.Reader, destination []byte) ([]byte, error) {
+func readBody(head *plainHead, body io.Reader, request *request) ([]byte, error) {
 	switch {
-	case destination != nil && head.httpStatus < http.StatusMultipleChoices:
-		if head.contentLength != int64(len(destination)) {
-			return nil, fmt.Errorf("response has %d bytes, expected %d", head.contentLength, len(destination))
+	case request.expectedBytes != 0 && head.httpStatus < http.StatusMultipleChoices:
+		if head.contentLength != int64(request.expectedBytes) {
+			return nil, fmt.Errorf("response has %d bytes, expected %d", head.contentLength, request.expectedBytes)
+		}
+		if request.reserveBuffer != nil {
+			request.reserveBuffer()
 		}
 	case body == http.NoBody || head.contentLength == 0:
 		return nil, nil
@@ -204,9 +207,8 @@ func readBody(head *plainHead, body io.Reader, destination []byte) ([]byte, erro
 		return nil, fmt.Errorf("response has %d bytes, the limit is %d", head.contentLength, maxResponseBytes)
 	case head.contentLength < 0:
 		return io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(body), maxResponseBytes))
-	default:
-		destination = make([]byte, head.contentLength)
 	}
+	destination := make([]byte, head.contentLength)
 	_, err := io.ReadFull(body, destination)
 	return destination, err
 }

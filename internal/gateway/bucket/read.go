@@ -109,20 +109,34 @@ func (c *Client) Get(ctx context.Context, key string, version model.VersionID) (
 // ReadRange fills destination with the bytes of source from offset. It returns status.DataLoss if
 // the version no longer exists, and status.Archived if it must be restored first.
 func (c *Client) ReadRange(ctx context.Context, source *model.ObjectRef, offset uint64, destination []byte) error {
-	if len(destination) == 0 {
-		return nil
+	data, err := c.DownloadRange(ctx, source, offset, len(destination), nil)
+	copy(destination, data)
+	return err
+}
+
+// DownloadRange is ReadRange into a new buffer of length bytes. It calls reserveBuffer, unless that is nil, each time
+// that the store begins to send them, so that a request without an answer needs no memory.
+func (c *Client) DownloadRange(
+	ctx context.Context, source *model.ObjectRef, offset uint64, length int, reserveBuffer func(),
+) ([]byte, error) {
+	if length == 0 {
+		return nil, nil
 	}
 	request := c.newRequest(getObjectRange, source.Key)
 	request.addQuery("versionId", string(source.Version))
-	if offset != 0 || uint64(len(destination)) != source.Size {
-		request.addHeader("range", formatRange(offset, uint64(len(destination))))
+	if offset != 0 || uint64(length) != source.Size {
+		request.addHeader("range", formatRange(offset, uint64(length)))
 	}
-	request.destination = destination
+	request.expectedBytes, request.reserveBuffer = length, reserveBuffer
+	sendRead := c.sendRead
 	if isOverwritable(source) {
-		return c.readOverwritable(ctx, request, source)
+		sendRead = c.readOverwritable
 	}
-	_, err := c.sendRead(ctx, request, source)
-	return err
+	response, err := sendRead(ctx, request, source)
+	if err != nil {
+		return nil, err
+	}
+	return response.body, nil
 }
 
 // MayHaveTags reports whether GetTags can find any tag on a version that Head returned.

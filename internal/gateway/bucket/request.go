@@ -90,8 +90,10 @@ type request struct {
 	query   []field
 	headers []field
 	body    [][]byte
-	// destination, if set, receives the body of a successful response, which must have its length.
-	destination []byte
+	// expectedBytes, if not 0, is the length that the body of a successful response must have.
+	expectedBytes int
+	// reserveBuffer, if set, is called once such a response has begun, before its body is allocated.
+	reserveBuffer func()
 	// issuedAt is Condition.IssuedAt.
 	issuedAt time.Duration
 	// extraTimeout is the time that the server may need beyond the transfer.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -18,6 +19,10 @@ const (
 	copiedPartBytes           = 128 << 20
 	obsolescenceCheckInterval = time.Second
 	abortTimeout              = 2 * time.Second
+	// A part that has failed is repeated after partRetryDelay, until no part of its upload has succeeded for
+	// partProgressTimeout.
+	partRetryDelay      = 250 * time.Millisecond
+	partProgressTimeout = 5 * time.Second
 )
 
 // partPlan is the range [start, end) of a file. The store copies it from object, if that is set.
@@ -132,6 +137,8 @@ func (s *Service) sendParts(
 
 	parts := make([]bucket.Part, len(plans))
 	var senders sync.WaitGroup
+	var progress uploadProgress
+	progress.recordProgress()
 	for index, plan := range plans {
 		release, err := share.acquire(ctx, plan.countBufferedBytes())
 		if err != nil {
@@ -139,13 +146,36 @@ func (s *Service) sendParts(
 		}
 		senders.Go(func() {
 			defer release()
-			if parts[index], err = s.sendPart(ctx, multipart, index+1, plan, upload.Snapshot.Extents); err != nil {
+			parts[index], err = progress.repeatPart(ctx, func() (bucket.Part, error) {
+				return s.sendPart(ctx, multipart, index+1, plan, upload.Snapshot.Extents)
+			})
+			if err != nil {
 				cancel(err)
 			}
 		})
 	}
 	senders.Wait()
 	return parts, context.Cause(ctx)
+}
+
+// uploadProgress has the clock.Now() at which an upload began, or its last part succeeded.
+type uploadProgress struct{ lastTime atomic.Int64 }
+
+func (p *uploadProgress) recordProgress() { p.lastTime.Store(int64(clock.Now())) }
+
+// repeatPart keeps one failed part from discarding all others, which a store that refuses a share of the requests
+// would cause in nearly every attempt of a large upload.
+func (p *uploadProgress) repeatPart(ctx context.Context, sendPart func() (bucket.Part, error)) (bucket.Part, error) {
+	for {
+		part, err := sendPart()
+		if err == nil {
+			p.recordProgress()
+		}
+		if !bucket.IsTransient(err) || clock.Now()-time.Duration(p.lastTime.Load()) > partProgressTimeout ||
+			clock.Sleep(ctx, partRetryDelay) != nil {
+			return part, err
+		}
+	}
 }
 
 func (p partPlan) countBufferedBytes() uint64 {

@@ -20,11 +20,10 @@ import (
 )
 
 const (
-	// The budgets bound the bytes in memory for each kind of transfer. Small files have their own,
+	// The budgets bound the bytes in memory for each kind of upload. Small files have their own,
 	// so that they never queue behind large ones.
-	downloadBudgetBytes = 96 << 20
-	putBudgetBytes      = 48 << 20
-	partBudgetBytes     = 128 << 20
+	putBudgetBytes  = 48 << 20
+	partBudgetBytes = 128 << 20
 
 	cacheEntryOverheadBytes = 256
 	extentReadConcurrency   = 8
@@ -54,7 +53,7 @@ type Service struct {
 	successors *successorCache
 	diskCache  *DiskCache
 
-	downloadBudget *semaphore.Weighted
+	downloadBudget *downloadBudget
 	putBudget      *semaphore.Weighted
 	partBudget     partBudget
 	prefetchSlots  *semaphore.Weighted
@@ -113,7 +112,7 @@ func NewService(client *bucket.Client, chunks ChunkStore, cacheBytes int64, disk
 		}),
 		successors:     newSuccessorCache(int(successorBytes)),
 		diskCache:      diskCache,
-		downloadBudget: semaphore.NewWeighted(downloadBudgetBytes),
+		downloadBudget: newDownloadBudget(),
 		putBudget:      semaphore.NewWeighted(putBudgetBytes),
 		prefetchSlots:  semaphore.NewWeighted(maxPrefetchCount),
 		partBudget:     partBudget{bytes: semaphore.NewWeighted(partBudgetBytes)},
@@ -176,16 +175,15 @@ func (s *Service) loadRange(ctx context.Context, source objectRange) (*cachedRan
 	}
 	// Other readers share this download, so only the bucket client's timeouts end it.
 	ctx = context.WithoutCancel(ctx)
-	if err := s.downloadBudget.Acquire(ctx, int64(source.length)); err != nil {
-		return nil, err
-	}
-	defer s.downloadBudget.Release(int64(source.length))
+	share := s.downloadBudget.acquireShare(source.length)
+	defer share.release()
 	if data := s.diskCache.readRange(source); data != nil {
 		diskCacheHits.Inc()
 		return &cachedRange{data: data}, nil
 	}
-	data := make([]byte, source.length)
-	if err := s.bucket.ReadRange(ctx, &source.object, source.offset, data); err != nil {
+	share.watchForStall()
+	data, err := s.bucket.DownloadRange(ctx, &source.object, source.offset, int(source.length), share.reserveBuffer)
+	if err != nil {
 		return nil, err
 	}
 	return &cachedRange{data: data, downloadTime: clock.Now()}, nil
