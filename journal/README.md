@@ -229,6 +229,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [`drain` succeeded before races were settled](bugs/drain-before-races-settled.md)
 - [A drain made an archived object a stuck key](bugs/drain-of-archived-object.md)
 - [`drain` failed because of a stuck import](bugs/drain-stuck-keys.md)
+- [Two kinds of check for a lost event were dropped](bugs/dropped-checks-of-used-names.md)
 - [An early backup led every shard once no peer remembered its disk](bugs/early-backup-without-witness.md)
 - [Older releases of SeaweedFS check a condition before the body](bugs/early-conditions-on-seaweedfs.md)
 - [A rename kept an emptied subdirectory](bugs/emptied-subdirectory-in-rename.md)
@@ -247,6 +248,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Many extended attributes broke listxattr](bugs/extended-attribute-list-limit.md)
 - [Extended attributes went to the winner of a race](bugs/extended-attributes-in-races.md)
 - [An open file lost its extended attributes with its name](bugs/extended-attributes-without-a-name.md)
+- [After a failed export, a PUT and a delete had no effect](bugs/failed-export-hid-a-delete.md)
 - [A failed rename kept a shard from expiring a lock](bugs/failed-rename-of-linked-file.md)
 - [One failing key made its directory unlistable](bugs/failing-key-in-listing.md)
 - [The mount failed open without tracing, and on some kernels](bugs/failing-open-without-tracing.md)

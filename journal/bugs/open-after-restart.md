@@ -8,8 +8,9 @@
   export of the former bytes could restore the condition while the write is in transit. The same open now takes 0.9 s, including the election.
 - **Cost:** one HEAD for each check of such a write. If the key has no export before a later leader change, its first one waits for 25 s from that change.
 - **Second fix:** on a store with conditional deletes, the same holds for a delete while a file operation waits for its key. Other imports do not look, since a move leaves thousands of such deletes.
-- **Open:** on other stores an unanswered delete still delays the open, since it has no condition and its marker has no id. So does a write that timed out under the same leader.
+- **Third fix:** the same holds for a write that timed out under the current leader. The scheduler now keeps the end of its lifetime beyond the key's task, for the next export. The open had taken 25.0 s.
+- **Open:** on other stores an unanswered delete still delays the open, since it has no condition and its marker has no id. So does any unanswered write whose key a client has deleted, or has written with the same bytes. The following figures precede the third fix.
   With store errors and a gateway fault every few seconds, 7 of 33,924 calls still took 31 to 42 s. All were opens for writing or truncations.
   In another such run, goroutine dumps showed those calls in the import of their key. The wait for an unanswered write stops while its shard has no leader, and a new leader repeats up to 3 s of it, because leaders share no clock.
   One open after an unanswered delete took 25.7 s, 31.7 s with two more restarts of the gateway, and 37.8 s with four.
-- **Tests:** `TestOpenAfterARestartDoesNotWaitForAnOvertakenExport`, `TestOpenAfterARestartDoesNotWaitForAnOvertakenDelete`.
+- **Tests:** `TestOpenAfterARestartDoesNotWaitForAnOvertakenExport`, `TestOpenAfterARestartDoesNotWaitForAnOvertakenDelete`, `TestOpenDoesNotWaitForAnUnansweredExportThatAPutHasOvertaken`, `TestNextTaskOfAKeyWaitsForTheWriteThatTheLastOneHasAbandoned`.

@@ -89,6 +89,18 @@ func TestExclusiveCreatesStartFromADeleteWhoseEventIsLate(t *testing.T) {
 	f.WaitForTree(e2e.Tree{"lock": "file", "link": "file", "kept": "object"})
 }
 
+// See journal/bugs/exclusive-create-of-a-deleted-key.md.
+func TestKnownBugExclusiveCreateOfAnUntraceableCallerFailsUntilTheEventOfADelete(t *testing.T) {
+	f := e2e.StartClusterWithoutTracing(t)
+	f.ImportObject("lock", "object")
+	runWithStalledFeed(f, func() {
+		f.DeleteObject("lock")
+		_, err := f.Hosts[0].Open("lock", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+		require.ErrorIs(t, err, syscall.EEXIST, "the known bug did not show")
+	})
+	f.WaitForTree(e2e.Tree{})
+}
+
 func TestContendedLockFileOutsideTheBucketCostsNoRequest(t *testing.T) {
 	const attemptCount = 200
 	f := e2e.StartMinimalCluster(t)

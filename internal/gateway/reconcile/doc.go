@@ -26,7 +26,7 @@
 // unless an export or import has done so meanwhile. No call waits for that. The queue of names is stored, so that a new
 // leader continues it. Beyond --check-rate the checks take longer, and beyond maxUsedNameCount a name gets its check
 // with a later use. The rarer cases (a prefix beside a file, a key beside a directory, a version below an export) are
-// covered for fullCheckRate names a second.
+// covered for fullCheckRate names a second. Up to maxPostponedCheckCount others follow once the gateway is quiet.
 //
 // Each shard also scans its listed directories within --scan-rate. It scans at the full rate only if it has a reason,
 // such as a stale feed, an export, a difference or a new leader, and otherwise at idleScanRate. While the feed is

@@ -75,7 +75,11 @@ func (s *Service) recordCheck(location model.Location, check func() error) error
 func (s *Service) checkUsedNames(ctx context.Context) {
 	ctx = bucket.WithReadPriority(ctx, bucket.PriorityBackground)
 	pool := workqueue.NewPool(checkConcurrency, checkConcurrency, func(name usedName) {
-		if engine.IgnoreStale(s.checkUsedName(ctx, name)) != nil {
+		switch {
+		case engine.IgnoreStale(s.checkUsedName(ctx, name)) == nil:
+		case name.state == namePostponed:
+			s.usedNames.addName(name.location, nameFound)
+		default:
 			s.usedNames.addName(name.location, name.state)
 		}
 	})
@@ -96,10 +100,14 @@ func (s *Service) checkUsedNames(ctx context.Context) {
 
 func (s *Service) takeDueName() (name usedName, isDue bool) {
 	name, isDue = s.overdueNames.takeDueName()
-	if isDue {
-		return name, true
+	if !isDue {
+		name, isDue = s.usedNames.takeDueName()
 	}
-	return s.usedNames.takeDueName()
+	if !isDue && s.isQuiet() {
+		name.state = namePostponed
+		name.location, isDue = s.postponedChecks.takeName(s.fullCheckLimiter)
+	}
+	return name, isDue
 }
 
 func (s *Service) checkUsedName(ctx context.Context, name usedName) error {
@@ -108,11 +116,11 @@ func (s *Service) checkUsedName(ctx context.Context, name usedName) error {
 	if location.Name == "" {
 		return s.checkListings(ctx, location.Directory)
 	}
-	switch {
-	case s.usedNames.countNames() <= maxQuietNameCount && s.fullCheckLimiter.Allow():
-	case name.state == nameWritten:
-		return nil
-	default:
+	if name.state != namePostponed && (!s.isQuiet() || !s.fullCheckLimiter.Allow()) {
+		s.postponedChecks.addName(location)
+		if name.state == nameWritten {
+			return nil
+		}
 		return s.engine.CheckOwnKey(ctx, location, name.state == nameAbsent)
 	}
 	err := s.checkAllKeysOfName(ctx, location)

@@ -70,8 +70,9 @@ type scheduler struct {
 	moveCount       int
 	failingCount    int
 	hasDroppedTasks bool
-	// settleTime is the engine.Key.SettleTime of every key without a task.
-	settleTime time.Duration
+	// settleTime is the engine.Key.SettleTime of every key without a task, unless laterSettleTimes has the key.
+	settleTime       time.Duration
+	laterSettleTimes map[string]time.Duration
 }
 
 // task is the pending work of one key. The scheduler's mutex guards all but key, which belongs to
@@ -153,7 +154,7 @@ func newScheduler(
 func (s *scheduler) getOrAddTask(key string) *task {
 	t := s.tasks[key]
 	if t == nil {
-		t = &task{key: engine.Key{Name: key, SettleTime: s.settleTime}}
+		t = &task{key: engine.Key{Name: key, SettleTime: max(s.settleTime, s.laterSettleTimes[key])}}
 		s.tasks[key] = t
 	}
 	return t
@@ -390,9 +391,29 @@ func (s *scheduler) retireTask(t *task) {
 	t.export.backlogShare.Remove(false)
 	t.throttle.backlogShare.Remove(false)
 	delete(s.tasks, t.key.Name)
+	s.rememberSettleTime(t.key.Name, t.key.SettleTime)
 	if len(s.tasks) == maxTaskCount-1 {
 		s.hasCapacity[keytable.ClassOrdinary].fire()
 	}
+}
+
+// rememberSettleTime lets the next task of key wait for a write that the last one has abandoned within its lifetime.
+func (s *scheduler) rememberSettleTime(key string, settleTime time.Duration) {
+	remaining := settleTime - clock.Now()
+	if remaining <= 0 || settleTime <= max(s.settleTime, s.laterSettleTimes[key]) {
+		return
+	}
+	if s.laterSettleTimes == nil {
+		s.laterSettleTimes = map[string]time.Duration{}
+	}
+	s.laterSettleTimes[key] = settleTime
+	time.AfterFunc(remaining, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.laterSettleTimes[key] == settleTime {
+			delete(s.laterSettleTimes, key)
+		}
+	})
 }
 
 // runTask runs the import of t or, if it has no hints, its export.

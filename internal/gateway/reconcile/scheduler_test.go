@@ -14,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 type fakeWorker struct {
@@ -27,7 +28,7 @@ func (w fakeWorker) ImportKey(_ context.Context, key *engine.Key, hints engine.H
 
 func (w fakeWorker) ExportKey(_ context.Context, key *engine.Key) error { return w.exportKey(key.Name) }
 
-func startScheduler(t *testing.T, worker fakeWorker) *scheduler {
+func startScheduler(t *testing.T, worker keyWorker) *scheduler {
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
 	workers := newWorkers()
@@ -203,4 +204,27 @@ func TestEventBehindASlowWorkerFailsAtOnceAndIsImported(t *testing.T) {
 		s.submitHints(announceVersion("a", "v1"), false, time.Hour))
 	close(release)
 	require.Equal(t, []model.VersionID{"v1"}, (<-imported).Created)
+}
+
+// settlingWorker abandons a write at its first import, and reports the engine.Key.SettleTime of each.
+type settlingWorker struct {
+	fakeWorker
+	settleTime  time.Duration
+	settleTimes chan time.Duration
+}
+
+func (w settlingWorker) ImportKey(_ context.Context, key *engine.Key, _ engine.Hints) error {
+	w.settleTimes <- key.SettleTime
+	key.SettleTime = w.settleTime
+	return nil
+}
+
+func TestNextTaskOfAKeyWaitsForTheWriteThatTheLastOneHasAbandoned(t *testing.T) {
+	worker := settlingWorker{settleTime: clock.Now() + time.Hour, settleTimes: make(chan time.Duration, 1)}
+	s := startScheduler(t, worker)
+	for index, key := range []string{"a", "a", "b"} {
+		require.Equal(t, []HintResult{{}}, s.submitHints(announceVersion(key, "v1"), false, time.Minute))
+		require.Equal(t, index == 1, <-worker.settleTimes == worker.settleTime)
+		waitUntil(t, func() bool { return s.countTasks() == 0 })
+	}
 }

@@ -80,6 +80,8 @@ type Service struct {
 	// ownVersions has the writes of this process, and importedVersions those of engine.Engine.RecordHandled.
 	ownVersions, importedVersions versionSet
 
+	postponedChecks postponedChecks
+
 	eagerImportLimiter, checkLimiter, fullCheckLimiter, recheckLimiter *rate.Limiter
 	// readPositions holds the name that a host has last had verified in a directory.
 	readPositions *otter.Cache[model.InodeID, string]

@@ -48,6 +48,8 @@ const (
 	nameWritten
 	// listingImported is the state of a listing whose check need not import the directory first, which can take minutes.
 	listingImported
+	// namePostponed is the state of a name from postponedChecks, which usedNames never stores.
+	namePostponed
 )
 
 type usedName struct {

@@ -119,13 +119,11 @@ type Engine struct {
 type Key struct {
 	Name string
 	// SettleTime is when the key stops waiting for a write with an unknown outcome. It starts as the
-	// beginning of the term plus bucket.WriteLifetime.
+	// beginning of the term plus bucket.WriteLifetime. The next Key of Name in the term must have it too.
 	SettleTime time.Duration
 	// IsAwaited means that a file operation waits for the running procedure.
 	IsAwaited bool
-	// hasSentWrite means that SettleTime belongs to a write of this term.
-	hasSentWrite bool
-	skipped      skippedVersions
+	skipped   skippedVersions
 	// refusedNonce is that of the last intent whose write the store refused.
 	refusedNonce uint64
 	// auditDeadline, if not 0, is when audits stop waiting for metadata that the store withholds.

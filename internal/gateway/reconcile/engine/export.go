@@ -261,7 +261,7 @@ func (e *Engine) writeKey(ctx context.Context, state keyState, source *namespace
 	}
 
 	version, writeErr := e.sendCheckingWrite(ctx, state, source, condition)
-	state.SettleTime, state.hasSentWrite = e.Clock.Now(), true
+	state.SettleTime = e.Clock.Now()
 	if bucket.IsOutcomeUnknown(writeErr) { // even after a server error, the store can commit the write later
 		state.SettleTime += bucket.WriteLifetime
 		unknownOutcomeCount.Inc()

@@ -103,12 +103,9 @@ func (e *Engine) resolveIntent(ctx context.Context, state keyState) error {
 	return e.finishWrite(ctx, state, outcome)
 }
 
-// isIntentOvertaken reports whether an earlier leader sent the write of state, and the current object fails its
-// condition. Imports then need not wait. Exports do, because they can restore that condition.
+// isIntentOvertaken reports whether the current object fails the condition of the write of state. Imports then need not
+// wait. Exports do, because they can restore that condition.
 func (e *Engine) isIntentOvertaken(ctx context.Context, state keyState) bool {
-	if state.hasSentWrite { // The next Key would lack this SettleTime.
-		return false
-	}
 	current, _ := e.headListedObject(ctx, state.Name, "") // After an error the key waits.
 	return current != nil && current.ETag != state.Record.GetCurrent().ETag
 }

@@ -197,12 +197,15 @@ func (e *Engine) CheckOwnKey(ctx context.Context, location model.Location, needs
 }
 
 // importIfDifferent imports key unless its record has the current version. Without mayExist the key is known to be
-// absent. It leaves a key with a write in progress alone, since the worker of that write imports any version that makes
-// it fail.
+// absent. It does not wait for a write in progress, but queues an import after it: a later version fails no condition.
 func (e *Engine) importIfDifferent(ctx context.Context, key string, mayExist bool) error {
 	reply, err := e.getRecord(ctx, key)
-	if err != nil || reply.Record.Intent != nil {
+	if err != nil {
 		return err
+	}
+	if reply.Record.Intent != nil {
+		e.QueueImport(forceKey(key))
+		return nil
 	}
 	var current *bucket.Object
 	if mayExist {

@@ -51,7 +51,7 @@ func TestCheckOfOwnKeyNeedsOneRequestAndHealsALostEvent(t *testing.T) {
 	}
 }
 
-// A busy gateway checks a used name only with CheckOwnKey.
+// A gateway that stays busy checks a used name only with CheckOwnKey.
 func TestKnownBugCheckOfOwnKeyMissesALostPrefixBesideAFile(t *testing.T) {
 	w := newWorld(settings{})
 	w.runSetup("list .", "PUT a")
@@ -67,4 +67,35 @@ func TestKnownBugCheckOfOwnKeyMissesALostPrefixBesideAFile(t *testing.T) {
 		violation = errors.New("the key a/b is not imported")
 	}
 	devclustertest.ExpectViolation(t, "lost prefix beside a file", violation)
+}
+
+func TestCheckDuringAnUnansweredDeleteHealsALaterPut(t *testing.T) {
+	w := newWorld(settings{})
+	w.runSetup("list .", "PUT a")
+	hasChecked := false
+	w.chooser = &observingChooser{&lostReplyChooser{overtake: func() {}}, func() {
+		if hasChecked || w.bucket.findVersion("a", "") != nil {
+			return
+		}
+		hasChecked = true
+		w.runObjectOperation("PUT", "a", "a")
+		w.events = w.events[:len(w.events)-1]
+		w.startActor("check", false, func() {
+			location := model.Location{Directory: model.RootDirectory, Name: "a"}
+			require.NoError(t, w.newEngine(caller{world: w}).CheckOwnKey(background, location, false))
+		})
+	}}
+	w.runUntilIdle("remove a")
+	require.Equal(t, "a=2", formatObjects(w.readMount()))
+}
+
+// observingChooser is a stepObserver with the faults of another chooser.
+type observingChooser struct {
+	chooser
+	observe func()
+}
+
+func (c *observingChooser) chooseAction(int) int {
+	c.observe()
+	return 0
 }

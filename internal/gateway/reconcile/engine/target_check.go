@@ -245,9 +245,8 @@ func (e *Engine) importLaterMarker(
 func (e *Engine) auditDeleteMarkers(ctx context.Context, state keyState, markers []model.VersionID) error {
 	record := &state.Record
 	isExported := record.Base.Exists()
-	// The markers of abandoned deletes are unknown too.
 	if !slices.ContainsFunc(markers, func(marker model.VersionID) bool { return !record.Knows(marker) }) ||
-		len(record.Abandoned) > 0 || isExported && (record.History == nil || record.History.Inode == 0) {
+		isExported && (record.History == nil || record.History.Inode == 0) {
 		return nil
 	}
 	file, err := e.readCheckedFile(ctx, state.Name)
@@ -261,6 +260,10 @@ func (e *Engine) auditDeleteMarkers(ctx context.Context, state keyState, markers
 	write := findDeletedWrite(history, record, file.Sync.TargetCheck)
 	if write == nil {
 		return nil
+	}
+	isAbandoned, err := e.canInvolveAbandonedWrite(ctx, state, write.Version)
+	if err != nil || isAbandoned {
+		return err
 	}
 	if !isExported {
 		object, err := e.headListedObject(ctx, state.Name, write.ID)
@@ -279,6 +282,20 @@ func (e *Engine) auditDeleteMarkers(ctx context.Context, state keyState, markers
 	request := &namespace.DeletedVersions{File: file.File, Objects: []model.ObjectRef{*file.Sync.Source}}
 	_, err = bucketsync.DropMovedFile.Call(ctx, e.Caller, file.File.Location.Directory.Home(), request)
 	return err
+}
+
+// canInvolveAbandonedWrite reports whether deleted or the marker above it can be a late write of the gateway.
+func (e *Engine) canInvolveAbandonedWrite(ctx context.Context, state keyState, deleted keytable.Version) (bool, error) {
+	if len(state.Record.Abandoned) == 0 {
+		return false, nil
+	}
+	if slices.ContainsFunc(state.Record.Abandoned, func(write keytable.AbandonedWrite) bool {
+		return e.canDeleteRemove(state, &write, deleted.ETag) || write.DeletedETag != "" && isMultipartETag(deleted.ETag)
+	}) {
+		return true, nil
+	}
+	_, isLate, err := e.examineVersion(ctx, state, deleted.ID)
+	return isLate, err
 }
 
 // readCheckedFile returns the file at the path of key, saved or not, if its TargetCheck covers it. Otherwise it returns

@@ -110,6 +110,14 @@ func TestRandomSchedulesWithChecksOfNamesKeepPromises(t *testing.T) {
 	})
 }
 
+func TestRandomSchedulesWithChecksOfNamesAndLateWritesKeepPromises(t *testing.T) {
+	checkSeeds(t, func(random *rand.Rand) scenario {
+		s := generateScenario(random, "save PUT DELETE DELETE")
+		s.checksNames, s.lateWritePercent = true, 40
+		return s
+	})
+}
+
 func TestConflictCopyLosesToAPutAndDeleteBeforeItsExport(t *testing.T) {
 	w := newWorld(settings{})
 	w.runSetup("list .", "PUT a")
@@ -141,4 +149,20 @@ func TestRenameToALargePrefixLosesOnlyToLaterPutsAndDeletes(t *testing.T) {
 		w.runUntilIdle(parseProgram(program)...)
 		requireConvergedObjects(t, w, expected)
 	}
+}
+
+func TestFileWhoseFirstExportHasFailedLosesToAPutAndDelete(t *testing.T) {
+	w := newWorld(settings{checksNames: true})
+	w.runSetup("list .")
+	hasDeleted := false
+	w.chooser = &observingChooser{&lateWriteHolder{bucket: w.bucket}, func() {
+		if !hasDeleted && w.oracle.getRecord("a").Intent != nil {
+			hasDeleted = true
+			w.runObjectOperation("PUT", "a", "a")
+			w.runObjectOperation("DELETE", "a", "a")
+		}
+	}}
+	w.runUntilIdle("save a")
+	require.NotEmpty(t, w.oracle.getRecord("a").Abandoned)
+	requireConvergedObjects(t, w, "a.conflict=1")
 }

@@ -301,6 +301,8 @@ func (w *world) newEngine(c caller) *engine.Engine {
 	if w.hasPermissions {
 		e.Permissions, e.LookupName, e.Defaults = w.permissions, w.lookupName, publicDefaults
 		e.QueueImport, e.MarkerTimeout = func(engine.KeyHints) {}, 200*time.Millisecond
+	} else {
+		e.QueueImport = func(key engine.KeyHints) { w.getTask(key.Key).hints.Merge(key.Hints) }
 	}
 	if w.hasUsedNames {
 		e.UsedNames = &modelUsedNames{world: w, versionNumbers: map[string]int{}}
