@@ -9,9 +9,11 @@ import (
 
 const (
 	partConcurrency = 16
+	// maxShareBytes leaves room for other files beside an upload whose parts get no answer.
+	maxShareBytes = 128 << 20
 	// maxPartWeight leaves room for other files beside a part that exceeds the budget, as those of a
 	// file of a terabyte do.
-	maxPartWeight = partBudgetBytes / 2
+	maxPartWeight = maxShareBytes / 2
 )
 
 // partBudget bounds the bytes of large uploads in memory, and divides them evenly among files.
@@ -41,7 +43,7 @@ func (s *partShare) close() { s.budget.shareCount.Add(-1) }
 func (s *partShare) acquire(ctx context.Context, byteCount uint64) (release func(), err error) {
 	weight := int64(min(byteCount, maxPartWeight))
 	for s.partCount == partConcurrency ||
-		weight > 0 && s.weight > 0 && s.weight+weight > partBudgetBytes/s.budget.shareCount.Load() {
+		weight > 0 && s.weight > 0 && s.weight+weight > min(maxShareBytes, partBudgetBytes/s.budget.shareCount.Load()) {
 		s.weight -= <-s.releasedWeights
 		s.partCount--
 	}

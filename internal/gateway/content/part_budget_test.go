@@ -40,3 +40,26 @@ func TestHugeUploadSharesThePartBudget(t *testing.T) {
 		require.Less(t, time.Since(startTime), 2*hugePartDuration, "on the simulated clock")
 	})
 }
+
+func TestUploadWhosePartsHangLeavesRoomForOtherFiles(t *testing.T) {
+	for _, partBytes := range []uint64{uploadedPartBytes, 10 << 20, 500 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			budget := partBudget{bytes: semaphore.NewWeighted(partBudgetBytes)}
+			share := budget.openShare()
+			releases := make(chan func(), partConcurrency)
+			go func() {
+				for range partConcurrency {
+					release, _ := share.acquire(context.Background(), partBytes)
+					releases <- release
+				}
+				close(releases)
+			}()
+			synctest.Wait()
+			hasRoom := budget.bytes.TryAcquire(uploadedPartBytes)
+			for release := range releases {
+				release()
+			}
+			require.True(t, hasRoom, "beside parts of %d bytes", partBytes)
+		})
+	}
+}

@@ -23,7 +23,7 @@ const (
 	// The budgets bound the bytes in memory for each kind of upload. Small files have their own,
 	// so that they never queue behind large ones.
 	putBudgetBytes  = 48 << 20
-	partBudgetBytes = 128 << 20
+	partBudgetBytes = 160 << 20
 
 	cacheEntryOverheadBytes = 256
 	extentReadConcurrency   = 8
