@@ -8,8 +8,9 @@ One 32-core machine holds 0.3x, so only separate machines can answer these:
 2. What does each change gain there by itself, and does the cluster recover from a power loss and a partition?
 3. Where is the knee between 1x and 4x, and is every save whole beyond it?
 4. Does 4x hold after the three changes that followed its collapse, and are the files that the first comparison could not read whole?
+5. Does a leader change of the root's shard still cause a herd of calls from 400 mounts and 10 importers?
 
-The smallest cluster for the first two has 10 gateways of 8 cores, 10 store nodes of 8 and 20 hosts of 6. The last needs four times that, because two of the three causes grow with the number of shards and gateways.
+The smallest cluster for the first two and the fifth has 10 gateways of 8 cores, 10 store nodes of 8 and 20 hosts of 6. The fourth needs four times that, because two of the three causes grow with the number of shards and gateways.
 
 ## Method
 
