@@ -4,9 +4,10 @@ package formats
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
-	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -132,13 +133,18 @@ func writeFixture(t *testing.T, archive string) {
 	runCommand(t, "tar", "-czf", archive, "--numeric-owner", "-C", c.Config.Directory, "data", "state.json")
 }
 
-// lockAddresses waits until no other run of this test uses the addresses of the archives.
+// lockAddresses waits until no other run of this test uses the addresses of the archives. The lock is an abstract
+// socket name, because that has the scope of the addresses, whatever the user and TMPDIR.
 func lockAddresses(t *testing.T) {
-	file, err := os.OpenFile(filepath.Join(os.TempDir(), fmt.Sprintf("duplexfs-formats-%d.lock", os.Getuid())),
-		os.O_CREATE, 0o600)
-	require.NoError(t, err)
-	t.Cleanup(func() { file.Close() })
-	require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
+	for {
+		listener, err := net.Listen("unix", "@duplexfs-formats")
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			require.NoError(t, err)
+			t.Cleanup(func() { listener.Close() })
+			return
+		}
+		time.Sleep(pollInterval)
+	}
 }
 
 func TestEarlierDataDirectoriesOpen(t *testing.T) {
