@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"time"
 
+	"github.com/spf13/pflag"
+
 	"duplexfs.dev/duplexfs/internal/cluster/replication"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/s3sim/simdata"
@@ -59,6 +61,8 @@ type Config struct {
 	GatewayArgs []string
 	StoreArgs   []string
 	MountArgs   []string
+	// DefaultArgsByGateway has arguments by gateway id, which GatewayArgs override.
+	DefaultArgsByGateway map[int][]string
 }
 
 // ExternalStore names an existing versioned bucket.
@@ -67,6 +71,15 @@ type ExternalStore struct {
 	AccessKey, SecretKey             string
 	// QueueURL is the bucket's SQS change feed, if it has one.
 	QueueURL string
+}
+
+// GetMountTimeout returns the --timeout that MountArgs select.
+func (c *Config) GetMountTimeout() time.Duration {
+	flags := pflag.NewFlagSet("mount", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	timeout := flags.Duration("timeout", time.Minute, "")
+	_ = flags.Parse(c.MountArgs) // A mount refuses an invalid value.
+	return *timeout
 }
 
 func (c *Config) validate() error {

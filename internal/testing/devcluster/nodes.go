@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -155,7 +156,7 @@ func (c *Cluster) defineGateways() (err error) {
 		if err != nil {
 			return err
 		}
-		gateway.Args = append(gateway.Args, c.Config.GatewayArgs...)
+		gateway.Args = slices.Concat(gateway.Args, c.Config.DefaultArgsByGateway[gateway.ID], c.Config.GatewayArgs)
 	}
 	c.Info.AdminTLSDirectory = c.joinPath("tls", "admin")
 	return c.Authority.IssueDirectory(pki.Identity{Role: pki.RoleAdmin, Name: "admin"}, c.Info.AdminTLSDirectory)

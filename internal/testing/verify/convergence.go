@@ -19,6 +19,12 @@ func (r *run) waitForConvergence(ctx context.Context) (record *history.History, 
 	start, probeStart := time.Now(), r.recorder.Now()
 	limit, cancel := context.WithTimeout(ctx, r.ConvergenceTimeout)
 	defer cancel()
+	// The time for a lost event counts from a listing, so the first one must not wait for the exports of the probe.
+	err := r.pollCondition(ctx, limit, r.reader.listDirectories)
+	r.report.ListingSeconds = max(r.report.ListingSeconds, time.Since(start).Seconds())
+	if err != nil {
+		r.report.addViolation(check.Availability, "listings fail after all faults have ended: "+err.Error())
+	}
 	if err := r.pollCondition(ctx, limit, r.clients.ProbeService); err != nil {
 		r.report.addViolation(check.Availability, "locks or saves fail after all faults have ended: "+err.Error())
 	}
@@ -26,8 +32,7 @@ func (r *run) waitForConvergence(ctx context.Context) (record *history.History, 
 	for {
 		isLate := limit.Err() != nil
 		r.report.ConvergenceSeconds = max(r.report.ConvergenceSeconds, time.Since(start).Seconds())
-		record = r.recorder.GetHistory()
-		record.IsStrict, record.MountTimeout, record.RaceWindow = r.IsStrict, r.getMountTimeout(), r.getRaceWindow()
+		record = r.getHistory()
 		var violations []check.Violation
 		state, readErr := r.reader.readState(ctx)
 		if readErr == nil {

@@ -51,6 +51,8 @@ type Report struct {
 	// StartTime is the wall-clock time from which the times in the history count.
 	StartTime time.Time `json:"start_time"`
 	Counts
+	// ListingSeconds is the time from the end of the load until every directory had been listed.
+	ListingSeconds float64 `json:"listing_seconds"`
 	// LastDifference is why the comparison before the last one failed. It explains a slow convergence.
 	LastDifference string            `json:"last_difference,omitempty"`
 	Faults         []history.Fault   `json:"faults"`
@@ -143,7 +145,7 @@ func (r *Report) WriteText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "%s: %s, %s\n", strings.TrimSpace(fmt.Sprintf("seed %d %s", r.Seed, r.Variant)), outcome, r.Counts)
 	if r.ConvergenceSeconds > check.ConvergenceLimit.Seconds()/2 {
-		fmt.Fprintf(output, "  last difference: %s\n", r.LastDifference)
+		fmt.Fprintf(output, "  listed in %.0f s; last difference: %s\n", r.ListingSeconds, r.LastDifference)
 	}
 	if r.IsSuccessful() {
 		return
@@ -182,6 +184,9 @@ func writeHistory(path string, report *Report, record *history.History) error {
 	text.Write(report.allViolations.Bytes())
 	for _, operation := range record.Operations {
 		fmt.Fprintln(&text, operation)
+	}
+	for _, sample := range record.Starvation {
+		fmt.Fprintln(&text, sample)
 	}
 	for _, key := range slices.Sorted(maps.Keys(record.Final.Versions)) {
 		for _, version := range record.Final.Versions[key] {

@@ -24,7 +24,10 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/workload"
 )
 
-const repairInterval = 2 * time.Second
+const (
+	repairInterval   = 2 * time.Second
+	maxStartAttempts = 3
+)
 
 // Config describes a run.
 type Config struct {
@@ -54,6 +57,8 @@ type Config struct {
 	Cluster       devcluster.Config
 	Faults        []faults.Kind
 	FaultInterval time.Duration
+	// HasSharedOpens adds a mount with --shared-opens.
+	HasSharedOpens bool
 	// UpgradeBinary, unless empty, is the executable of a rolling upgrade, to whose end the load continues.
 	UpgradeBinary string
 	// HasVariants lets the seed select the settings that are zero or absent. See applyVariant.
@@ -70,6 +75,8 @@ type run struct {
 	injector *faults.Injector
 	clients  *workload.Workload
 	reader   *stateReader
+	// sharedOpensMount is nil without HasSharedOpens.
+	sharedOpensMount *devcluster.MountInfo
 }
 
 // Run executes one seed. The current executable must call fileagent.ServeIfRequested.
@@ -132,9 +139,18 @@ func (r *run) getClockDirectory() string {
 }
 
 func (r *run) checkCluster(ctx context.Context, info *devcluster.Info) error {
-	if err := r.startClients(info); err != nil {
+	if r.HasSharedOpens && r.cluster != nil {
+		host, err := r.cluster.AddHost(ctx, "--shared-opens")
+		if err != nil {
+			return fmt.Errorf("start the mount with shared opens: %w", err)
+		}
+		r.sharedOpensMount = &devcluster.MountInfo{Host: host.Name, Path: host.MountPath}
+	}
+	stopMeasuring, err := r.startRecording(info)
+	if err != nil {
 		return fmt.Errorf("start clients: %w", err)
 	}
+	defer stopMeasuring()
 	defer r.clients.Stop()
 	defer context.AfterFunc(ctx, r.clients.Stop)()
 
@@ -164,6 +180,32 @@ func (r *run) checkCluster(ctx context.Context, info *devcluster.Info) error {
 	return writeHistory(filepath.Join(r.report.Directory, "history.txt"), r.report, record)
 }
 
+// startRecording starts the clients. It begins again if that has failed with a timeout that starvation explains.
+func (r *run) startRecording(info *devcluster.Info) (stopMeasuring func(), err error) {
+	for range maxStartAttempts {
+		r.recorder, r.report.StartTime, stopMeasuring = history.NewRecorder(), time.Now(), func() {}
+		if r.cluster != nil {
+			stopMeasuring = faults.MeasureStarvation(r.cluster, r.recorder)
+		}
+		err = r.startClients(info)
+		if err == nil {
+			return stopMeasuring, nil
+		}
+		setup := &history.Operation{Return: r.recorder.Now()}
+		stopMeasuring()
+		if !check.CanFaultFail(r.getHistory(), setup) {
+			break
+		}
+	}
+	return nil, err
+}
+
+func (r *run) getHistory() *history.History {
+	record := r.recorder.GetHistory()
+	record.IsStrict, record.MountTimeout, record.RaceWindow = r.IsStrict, r.getMountTimeout(), r.getRaceWindow()
+	return record
+}
+
 func (r *run) startClients(info *devcluster.Info) error {
 	if len(info.Mounts) == 0 {
 		return errors.New("the cluster has no mounts")
@@ -177,14 +219,17 @@ func (r *run) startClients(info *devcluster.Info) error {
 	if err := agent.Mkdir(rootDirectory); err != nil {
 		return err
 	}
-	r.recorder, r.report.StartTime = history.NewRecorder(), time.Now()
 	r.reader = &stateReader{
 		mounts: info.Mounts, rootDirectory: rootDirectory, bucket: s3client.New(info, rootDirectory+"/"),
+	}
+	if r.sharedOpensMount != nil {
+		r.reader.mounts = append(slices.Clone(info.Mounts), *r.sharedOpensMount)
 	}
 	r.reader.retainedBucket = s3client.New(info, keymap.RetainedPrefix+rootDirectory+"/")
 	r.clients, err = workload.Start(workload.Config{
 		Seed: r.Seed, Names: r.Workloads, Mounts: info.Mounts, RootDirectory: rootDirectory,
 		Bucket: r.reader.bucket, Recorder: r.recorder, ThinkTime: r.ThinkTime, NFSAddresses: info.NFSAddresses,
+		SharedOpensMount: r.sharedOpensMount,
 	})
 	return err
 }

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -184,4 +185,12 @@ func TestReplicasThatUseTheirOwnClocksAreCaught(t *testing.T) {
 	report := Run(t.Context(), config)
 	require.Contains(t, report.allViolations.String(), "differ at index", formatReport(report))
 	require.Contains(t, report.allViolations.String(), replication.DivergenceMessage, formatReport(report))
+}
+
+func TestPromisesHoldWithEvictionImportsFromEventsAndSharedOpens(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig(t, 1, "gateway-kill,feed-delay")
+	config.HasSharedOpens, config.Duration = true, 10*time.Second
+	config.Cluster.GatewayArgs = slices.Concat(tinyStateLimit, noEagerImports)
+	requireSuccess(t, Run(t.Context(), config))
 }

@@ -62,6 +62,17 @@ func (r *stateReader) readState(ctx context.Context) (history.State, error) {
 	return state, err
 }
 
+// listDirectories lists every directory on the first mount.
+func (r *stateReader) listDirectories() error {
+	agent, err := fileagent.Start(filepath.Join(r.mounts[0].Path, r.rootDirectory))
+	if err != nil {
+		return err
+	}
+	defer agent.Stop()
+	_, err = agent.ListTree(".")
+	return err
+}
+
 // skipEqualPaths removes the leading violations whose file is now equal on both sides, or that name
 // no file. It returns an error if any remain.
 func (r *stateReader) skipEqualPaths(ctx context.Context, violations []check.Violation) ([]check.Violation, error) {

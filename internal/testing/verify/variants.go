@@ -23,12 +23,15 @@ var (
 	// Each row is then evicted once it has been unused for about a second.
 	variantStateArgs = [13][]string{1: tinyStateLimit, 4: tinyStateLimit, 6: tinyStateLimit, 11: tinyStateLimit}
 	tinyStateLimit   = []string{"--state-limit=1KiB"}
+	// The mount with shared opens takes part in these workloads.
+	sharedOpensWorkloads = []string{"ranges", "indexed", "append", "locked", "register", "shared"}
 	// A gateway forgets a rename and an unused chunk within 5 minutes.
 	variantIdleTimes = [11]time.Duration{5 * time.Minute}
 )
 
 // applyVariant sets the gateway count, the eager import rate, the state limit, the mount timeout and the idle time
-// from the seed, unless they are set. It returns the equivalent flags.
+// from the seed, unless they are set. It returns the equivalent flags. Under any seed one gateway evicts, another
+// imports from events alone, and a further mount has shared opens.
 func (c *Config) applyVariant() string {
 	if !c.HasVariants || c.Existing != nil {
 		return ""
@@ -40,7 +43,14 @@ func (c *Config) applyVariant() string {
 	if len(c.Cluster.MountArgs) == 0 && !c.RequireNoErrors {
 		c.Cluster.MountArgs = selectBySeed(c.Seed, variantMountArgs)
 	}
-	if len(c.Cluster.GatewayArgs) == 0 && c.Cluster.Binary == "" { // Another version can lack the flag.
+	hasFlags := c.Cluster.Binary == "" || c.UpgradeBinary != "" // A version without rolling upgrades can lack them.
+	if hasFlags {
+		c.HasSharedOpens = !slices.ContainsFunc(sharedOpensWorkloads, func(name string) bool {
+			return !slices.Contains(c.Workloads, name)
+		})
+		c.Cluster.DefaultArgsByGateway = map[int][]string{1: tinyStateLimit, 3: noEagerImports}
+	}
+	if len(c.Cluster.GatewayArgs) == 0 && hasFlags {
 		c.Cluster.GatewayArgs = slices.Concat(
 			selectBySeed(c.Seed, variantGatewayArgs), selectBySeed(c.Seed, variantStateArgs[:]))
 	}
@@ -51,13 +61,10 @@ func (c *Config) applyVariant() string {
 
 // getMountTimeout returns 0 for an existing cluster.
 func (c *Config) getMountTimeout() time.Duration {
-	flags := pflag.NewFlagSet("mount", pflag.ContinueOnError)
-	flags.ParseErrorsAllowlist.UnknownFlags = true
-	timeout := flags.Duration("timeout", time.Minute, "")
-	if c.Existing != nil || flags.Parse(c.Cluster.MountArgs) != nil {
+	if c.Existing != nil {
 		return 0
 	}
-	return *timeout
+	return c.Cluster.GetMountTimeout()
 }
 
 // getRaceWindow assumes the default for an existing cluster.

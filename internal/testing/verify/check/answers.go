@@ -17,8 +17,8 @@ func (c *checker) checkInspections() {
 	}
 }
 
-// checkErrors checks that a fault explains each file operation that fails before the mount's timeout. An errno
-// that describes the namespace, such as ENOENT for a file that nobody removed, is a wrong answer under any fault.
+// checkErrors checks that a fault explains each file operation that fails. An errno that describes the namespace,
+// such as ENOENT for a file that nobody removed, is a wrong answer under any fault.
 func (c *checker) checkErrors() {
 	for _, operation := range c.Operations {
 		switch {
@@ -27,8 +27,7 @@ func (c *checker) checkErrors() {
 		case operation.IsErrorDefinite:
 			c.reportViolation(MonotonicReads, listOperations(operation),
 				"a call on %s returned an errno that no client's change explains", operation.Path)
-		case operation.Return-operation.Call < c.MountTimeout &&
-			!c.canFaultFail(operation) && !c.canBeLostEdit(operation):
+		case !c.canFaultFail(operation) && !c.canBeLostEdit(operation):
 			c.reportViolation(Availability, listOperations(operation), "a call on %s failed without a fault that explains it",
 				operation.Path)
 		}

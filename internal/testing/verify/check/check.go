@@ -94,6 +94,7 @@ func (c *checker) checkFinalState() {
 	for _, document := range c.documents {
 		c.checkAcknowledgedWrites(document)
 		c.checkFinalPath(document)
+		c.checkTreeWrites(document)
 		c.checkKilledWriters(document)
 		c.checkLostEdits(document)
 	}
@@ -143,6 +144,10 @@ type checker struct {
 	positions  map[payload.WriteID][]versionPosition
 	// retainedKeys lists the retained copies that hold each write.
 	retainedKeys map[payload.WriteID][]string
+	// timeouts has the failed operations that can rightly have timed out.
+	timeouts []*history.Operation
+	// starvedLeases has the periods of one lease in which the machine has hardly let a process run.
+	starvedLeases []history.Interval
 }
 
 func newChecker(record *history.History) *checker {
@@ -165,6 +170,7 @@ func newChecker(record *history.History) *checker {
 	for _, operation := range record.Operations {
 		c.indexOperation(operation)
 	}
+	c.indexFailures()
 	c.settleLostEdits()
 	indexFiles(c.retainedKeys, record.Final.Retained)
 	indexFiles(c.finalPaths, c.objects)
@@ -247,6 +253,6 @@ func IsConflictCopy(filePath string) bool {
 
 func isConflictCopyOf(copyPath, originalPath string) bool {
 	extension := path.Ext(originalPath)
-	return strings.HasPrefix(copyPath, strings.TrimSuffix(originalPath, extension)+conflictInfix) &&
-		path.Ext(copyPath) == extension
+	suffix, hasStem := strings.CutPrefix(copyPath, strings.TrimSuffix(originalPath, extension)+conflictInfix)
+	return hasStem && path.Ext(suffix) == extension
 }

@@ -71,7 +71,10 @@ func (b *builder) findViolations() []Violation {
 		b.Final.Mounts = map[string]map[string]payload.Content{"h0": b.Final.GetObjects()}
 	}
 	slices.SortFunc(b.Operations, history.CompareCalls)
-	return CheckHistory(&b.History).Violations
+	// A history without a timeout does not model the causes of its errors.
+	return slices.DeleteFunc(CheckHistory(&b.History).Violations, func(violation Violation) bool {
+		return violation.Promise == Availability && b.MountTimeout == 0
+	})
 }
 
 // addStaleSave adds PUT 1, PUT 2, and save 3 of a handle that was opened between them.
@@ -130,7 +133,8 @@ func (b *builder) addKilledWrite() {
 func (b *builder) addFailure(faultName, target string) *history.Operation {
 	write := b.addSave(history.Create, 1, 0)
 	write.Client, write.Error = "h0/writer", "EIO"
-	b.MountTimeout, b.Faults = time.Minute, []history.Fault{{Name: faultName, Target: target, End: b.now}}
+	b.MountTimeout = time.Minute
+	b.Faults = []history.Fault{{Name: faultName, Target: target, Start: -leaseDuration, End: b.now}}
 	return write
 }
 

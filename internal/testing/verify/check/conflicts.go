@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
@@ -27,7 +28,8 @@ func (c *checker) checkConflictCopies() {
 		evidence := append(listOperations(loser), c.getLastMutations(document.name)...)
 		isNeedlessSave := loser.Side == history.File && !loser.IsKilled &&
 			(!hasRace(document, loser) || c.hasOnlyLateUploads(document, loser))
-		isNeedlessUpload := loser.Side == history.Object && !c.canOverlapExport(loser) && !canLoseToSave(document, loser)
+		isNeedlessUpload := loser.Side == history.Object && !c.canOverlapExport(loser) &&
+			!canLoseToSave(document, loser) && !c.canLoseAsMove(document, loser)
 		switch {
 		case document.workload == history.Locked || document.workload == history.Ranges ||
 			document.workload == history.Database:
@@ -39,8 +41,6 @@ func (c *checker) checkConflictCopies() {
 		case !document.workload.HasObjectWriters() || isNeedlessSave:
 			c.reportViolation(ConflictRule, evidence, "conflict copy %s exists, although write %d raced with no other",
 				key, loser.Value)
-		case document.workload == history.Tree:
-			// A rename makes the content of a PUT a file-side write to the new key, so either can lose.
 		case c.countCopies(document, loser) > 1:
 			c.reportViolation(ConflictRule, evidence, "write %d is kept more than once: %v", loser.Value,
 				c.finalPaths[loser.Value])
@@ -117,7 +117,7 @@ func isVisibleOnMount(document *document, mutation *history.Operation, before ti
 func (c *checker) canOverlapExport(upload *history.Operation) bool {
 	index := findFirstIndex(c.positions[upload.Value], upload.Path)
 	for _, version := range c.Final.Versions[upload.Path][index+1:] {
-		if version.IsDeleteMarker {
+		if version.IsDeleteMarker && c.canRemoveDuring(upload) {
 			return true
 		}
 		for _, id := range version.Content.Writes {
@@ -127,6 +127,17 @@ func (c *checker) canOverlapExport(upload *history.Operation) bool {
 		}
 	}
 	return false
+}
+
+// canRemoveDuring reports whether a file program can have vacated the name of upload before that had completed.
+func (c *checker) canRemoveDuring(upload *history.Operation) bool {
+	document := c.documentsByName[upload.Document]
+	isRemoval := func(mutation *history.Operation) bool {
+		isMove := mutation.Kind == history.Rename && strings.HasPrefix(upload.Path+"/", mutation.Path+"/")
+		return mutation.Side == history.File && mutation.Call < upload.GetCompletion() &&
+			(mutation.Kind == history.Delete || mutation.MakesBackup() || isMove)
+	}
+	return slices.ContainsFunc(slices.Concat(document.mutations, c.renames[getTreeRoot(upload.Path)]), isRemoval)
 }
 
 // canLoseToSave reports whether a process may have replaced or unlinked upload without having seen it: one that

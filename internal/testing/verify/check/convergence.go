@@ -1,9 +1,7 @@
 package check
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
@@ -12,12 +10,8 @@ import (
 const (
 	// ConvergenceLimit is the time bound of P3.
 	ConvergenceLimit = 60 * time.Second
-	// outageLimit is the documented 5 s after which a shard without the bucket refuses saves, plus
-	// a tolerance for requests that were in flight when the outage began.
-	outageLimit = 8 * time.Second
-	// leaseDuration is the documented default. A fault can fence a host this long after it, and can
-	// interrupt the asynchronous work that follows a call.
-	leaseDuration = 10 * time.Second
+	// outageLimit is the documented time after which a shard without the bucket refuses saves and locks.
+	outageLimit = 5 * time.Second
 	// evidenceLimit bounds the operations that are reported as the context of a final state.
 	evidenceLimit = 6
 )
@@ -91,55 +85,35 @@ func (c *checker) hasFaultBetween(start, end time.Duration) bool {
 	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool { return fault.Overlaps(start, end) })
 }
 
-// canFaultFail reports whether a fault can explain a failure of operation. Any fault that blocks calls
-// can make one reach the mount's timeout. An earlier failure needs the end of the mount or of a lock's
-// lease, or a full disk.
-func (c *checker) canFaultFail(operation *history.Operation) bool {
-	hasReachedTimeout := operation.Return-operation.Call >= c.MountTimeout
-	start := cmp.Or(operation.OpenCall, operation.Call) - leaseDuration
-	if operation.HasOldHandles && !operation.IsHostLockless {
-		start = 0
-	}
-	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
-		switch {
-		case operation.IsDisconnected && fault.KillsMount(operation.GetHost()) && !c.hasAttachedSince(operation, fault.End):
-			return fault.Start < operation.Return // A client keeps its descriptor of the root until a call fails.
-		case !fault.CanBlockCalls(), fault.Name == history.LocklessPause && operation.IsHostLockless,
-			!fault.Overlaps(start, operation.Return+leaseDuration):
-			return false
-		case hasReachedTimeout, fault.Name == "gateway-full-disk", fault.KillsMount(operation.GetHost()):
-			return true
-		case fault.SparesHost(operation.GetHost()), operation.IsHostLockless:
-			return false
-		default:
-			return strings.HasPrefix(fault.Name, "host-") || fault.CanFailGateway()
-		}
-	})
-}
-
-// hasAttachedSince reports whether the client of operation had already used a mount that served after start.
-func (c *checker) hasAttachedSince(operation *history.Operation, start time.Duration) bool {
-	return !operation.HasOldHandles && slices.ContainsFunc(c.Operations, func(other *history.Operation) bool {
-		return other.Client == operation.Client && other.IsAcknowledged() && other.Call > start &&
-			other.Return < operation.Call
-	})
-}
-
-// checkBucketOutages checks P7: gateways that cannot reach the bucket stop accepting saves.
+// checkBucketOutages checks P7: gateways that cannot reach the bucket stop accepting saves and locks.
 func (c *checker) checkBucketOutages() {
 	for _, fault := range c.Faults {
 		if fault.Name != history.BucketOutage {
 			continue
 		}
 		c.countCheck(PartitionSafety)
-		for _, write := range c.Operations {
-			if write.Kind == history.Write && write.Side == history.File &&
-				max(write.Call, write.SaveCall) > fault.Start+outageLimit && write.GetCompletion() < fault.End {
-				c.reportViolation(PartitionSafety, listOperations(write),
-					"a save was accepted %s after all gateways lost the bucket",
-					(max(write.Call, write.SaveCall) - fault.Start).Round(time.Millisecond))
+		for _, operation := range c.Operations {
+			request, isAccepted := getAcceptedRequest(operation)
+			if isAccepted && request.Start > fault.Start+outageLimit && request.End < fault.End {
+				c.reportViolation(PartitionSafety, listOperations(operation),
+					"a %s was accepted %s after all gateways lost the bucket", operation.Kind,
+					(request.Start - fault.Start).Round(time.Millisecond))
 				break
 			}
 		}
 	}
+}
+
+// getAcceptedRequest returns the interval in which a gateway has granted a lock or published a save.
+func getAcceptedRequest(operation *history.Operation) (request history.Interval, isAccepted bool) {
+	switch {
+	case operation.Kind == history.Lock:
+		return history.Interval{Start: operation.Call, End: operation.Acquired}, operation.Acquired != 0
+	case operation.Method == history.AppendRecord: // An append is published without a call.
+		request.Start = operation.Call
+	default:
+		request.Start = max(operation.Call, operation.SaveCall)
+	}
+	request.End = operation.Return
+	return request, operation.Kind == history.Write && operation.Side == history.File && operation.IsAcknowledged()
 }

@@ -59,7 +59,7 @@ func (c *checker) checkLocklessWrites() {
 // makes a backup may have moved its file first.
 func (c *checker) isInFinalState(document *document, write *history.Operation) bool {
 	return slices.ContainsFunc(c.finalPaths[write.Value], func(path string) bool {
-		return path == write.Path || isCopyOfWrite(document, path, write) ||
+		return slices.Contains(c.listPossiblePaths(write), path) || c.isCopyOfWrite(document, path, write) ||
 			slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
 				return isAbandonedBackup(path, save)
 			})
@@ -67,8 +67,9 @@ func (c *checker) isInFinalState(document *document, write *history.Operation) b
 }
 
 // isCopyOfWrite reports whether path is the conflict name of a path that write can have had.
-func isCopyOfWrite(document *document, path string, write *history.Operation) bool {
-	return isConflictCopyOf(path, write.Path) || history.GetWorkload(path) == history.Tree ||
+func (c *checker) isCopyOfWrite(document *document, path string, write *history.Operation) bool {
+	isSource := func(source string) bool { return isConflictCopyOf(path, source) }
+	return slices.ContainsFunc(c.listPossiblePaths(write), isSource) ||
 		slices.ContainsFunc(document.mutations, func(save *history.Operation) bool {
 			return save.MakesBackup() && isConflictCopyOf(path, save.GetBackupPath())
 		})

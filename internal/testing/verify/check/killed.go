@@ -23,7 +23,7 @@ func findUnfinishedContentDefect(path string, content payload.Content, write *hi
 // checkKilledWriters checks that unfinished content is kept. It was never saved, so a fault may lose it.
 func (c *checker) checkKilledWriters(document *document) {
 	for _, write := range document.mutations {
-		if !write.IsKilled || c.canFaultFail(write) {
+		if !write.IsKilled || c.canFaultDiscard(write) {
 			continue
 		}
 		if c.countCheck(ConflictRule); !c.isInFinalState(document, write) {

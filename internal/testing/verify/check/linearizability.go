@@ -136,12 +136,21 @@ var lockModel = porcupine.Model{
 	},
 }
 
-// checkLocks checks P5 against a reader-writer lock. A lease can expire at any time, so a lock
-// counts as held only until the last successful save under it.
+// checkLocks checks P5 against a reader-writer lock. A lock counts as held until its release. If a fault can have ended
+// it earlier, it counts until the last successful save under it.
 func (c *checker) checkLocks(document *document) {
-	confirmed := filterOperations(document.locks, func(lock *history.Operation) bool { return lock.SaveCall != 0 })
-	if len(confirmed) > 0 {
-		c.searchLinearization(MutualExclusion, "locks of "+document.name, confirmed, lockModel, convertLockOperations)
+	var held []*history.Operation
+	for _, lock := range document.locks {
+		proven := *lock
+		if lock.ReleaseCall == 0 || c.canFailHandles(lock, cmp.Or(lock.OpenCall, lock.Call)) {
+			proven.ReleaseCall = lock.SaveCall
+		}
+		if proven.ReleaseCall != 0 {
+			held = append(held, &proven)
+		}
+	}
+	if len(held) > 0 {
+		c.searchLinearization(MutualExclusion, "locks of "+document.name, held, lockModel, convertLockOperations)
 	}
 }
 
@@ -154,7 +163,7 @@ func convertLockOperations(locks []*history.Operation) []porcupine.Operation {
 		}
 		converted = append(converted,
 			porcupine.Operation{Input: acquire, Call: int64(lock.Call), Return: int64(lock.Acquired)},
-			porcupine.Operation{Input: release, Call: int64(lock.SaveCall), Return: int64(lock.Return)})
+			porcupine.Operation{Input: release, Call: int64(lock.ReleaseCall), Return: int64(lock.Return)})
 	}
 	return converted
 }

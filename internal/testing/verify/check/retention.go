@@ -26,14 +26,14 @@ func (c *checker) checkRetainedCopies() {
 // isRetained reports whether write has a retained copy under its name or that of a backup.
 func (c *checker) isRetained(document *document, write *history.Operation) bool {
 	return slices.ContainsFunc(c.retainedKeys[write.Value], func(key string) bool {
-		return isCopyOfWrite(document, key, write)
+		return c.isCopyOfWrite(document, key, write)
 	})
 }
 
 // canBeRetained reports whether write can have met a possible race. The loser of a certain one needs a conflict copy.
 func (c *checker) canBeRetained(document *document, write *history.Operation) bool {
 	isExported := write.Side == history.File && len(c.positions[write.Value]) > 0
-	if isExported || document.workload == history.Tree {
+	if isExported || c.isMoveExported(write) {
 		return true
 	}
 	absenceTime := c.findAbsenceTime(document, write)

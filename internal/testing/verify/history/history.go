@@ -136,7 +136,11 @@ type Operation struct {
 	// SaveReturn is when the save of a temporary file had returned, and RenameCall when its rename began.
 	SaveReturn time.Duration `json:"save_return,omitempty"`
 	RenameCall time.Duration `json:"rename_call,omitempty"`
-	Return     time.Duration `json:"return"`
+	// ReleaseCall is when the first call began that releases or downgrades a lock.
+	ReleaseCall time.Duration `json:"release_call,omitempty"`
+	Return      time.Duration `json:"return"`
+	// Timeout, if set, replaces History.MountTimeout.
+	Timeout time.Duration `json:"timeout,omitempty"`
 	// Deadline is when the lock of a failed write had passed on, or when a lost edit returned. The checks derive it.
 	Deadline time.Duration `json:"deadline,omitempty"`
 
@@ -163,6 +167,8 @@ type Operation struct {
 	IsErrorDefinite bool `json:"is_error_definite,omitempty"`
 	// IsDisconnected is set if the errno says that the mount process behind a descriptor has ended.
 	IsDisconnected bool `json:"is_disconnected,omitempty"`
+	// IsSessionLost is set if an NFS host has lost its connection or its state on the gateway.
+	IsSessionLost bool `json:"is_session_lost,omitempty"`
 	// IsIOError is set if the errno is EIO.
 	IsIOError bool `json:"is_io_error,omitempty"`
 	// KeepsMetadata is set if a PUT has the metadata of a version that its client has read.
@@ -231,6 +237,7 @@ func (o *Operation) String() string {
 	appendField(o.Acquired != 0, "acquired=%.4f", o.Acquired.Seconds())
 	appendField(o.SaveCall != 0, "save_call=%.4f", o.SaveCall.Seconds())
 	appendField(o.RenameCall != 0, "rename_call=%.4f", o.RenameCall.Seconds())
+	appendField(o.ReleaseCall != 0, "release_call=%.4f", o.ReleaseCall.Seconds())
 	appendField(o.Deadline != 0, "deadline=%.4f", o.Deadline.Seconds())
 	appendField(o.VersionID != "", "version=%s", o.VersionID)
 	appendField(o.Kind == Inspect, "answer=%q", o.Actual)
@@ -278,10 +285,20 @@ func (f Fault) CanFailGateway() bool {
 	return f.Name == External || (strings.HasPrefix(f.Name, "gateway-") && !f.IsClockJump())
 }
 
+// AnyHost is the host of an operation whose host is unknown.
+const AnyHost = "*"
+
 // SparesHost reports whether the fault affects only other hosts.
 func (f Fault) SparesHost(host string) bool {
 	targets, _, _ := strings.Cut(f.Target, " ")
-	return strings.HasPrefix(f.Name, "host-") && !slices.Contains(strings.Split(targets, ","), host)
+	return strings.HasPrefix(f.Name, "host-") && host != AnyHost && !slices.Contains(strings.Split(targets, ","), host)
+}
+
+// IsolatesHost reports whether the fault keeps host from every gateway for its whole duration.
+func (f Fault) IsolatesHost(host string) bool {
+	isIsolation := strings.HasPrefix(f.Name, "host-pause") || f.Name == "host-partition" ||
+		f.Name == "host-one-way-partition"
+	return isIsolation && !f.SparesHost(host)
 }
 
 // KillsMount reports whether the fault ends the mount process of host.
@@ -334,6 +351,8 @@ func (s *State) GetObjects() map[string]payload.Content {
 type History struct {
 	Operations []*Operation `json:"operations"`
 	Faults     []Fault      `json:"faults"`
+	// Starvation is ordered by End.
+	Starvation []Starvation `json:"starvation"`
 	// IsStrict is set if the mounts use --consistency=strict.
 	IsStrict bool `json:"is_strict"`
 	// MountTimeout is the --timeout of the mounts, or 0 if it is unknown.

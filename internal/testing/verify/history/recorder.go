@@ -46,6 +46,13 @@ func (r *Recorder) RecordFault(fault Fault) {
 	r.history.Faults = append(r.history.Faults, fault)
 }
 
+// RecordStarvation adds sample to the history.
+func (r *Recorder) RecordStarvation(sample Starvation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.Starvation = append(r.history.Starvation, sample)
+}
+
 // GetHistory returns the operations and faults so far, ordered by their start.
 func (r *Recorder) GetHistory() *History {
 	r.mutex.Lock()
@@ -54,6 +61,9 @@ func (r *Recorder) GetHistory() *History {
 		Operations: slices.SortedFunc(slices.Values(r.history.Operations), CompareCalls),
 		Faults: slices.SortedFunc(slices.Values(r.history.Faults), func(left, right Fault) int {
 			return cmp.Compare(left.Start, right.Start)
+		}),
+		Starvation: slices.SortedFunc(slices.Values(r.history.Starvation), func(left, right Starvation) int {
+			return cmp.Compare(left.End, right.End)
 		}),
 	}
 }

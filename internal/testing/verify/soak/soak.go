@@ -81,7 +81,8 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	incidents := &incidentLog{recorder: recorder}
 	if load.SampleTimeout = visibilityTimeout; config.Cluster != nil {
-		load.ReportIncident = incidents.addIncident
+		load.ReportIncident, incidents.mountTimeout = incidents.addIncident, config.Cluster.Config.GetMountTimeout()
+		defer faults.MeasureStarvation(config.Cluster, recorder)()
 	} else { // The times of the faults are unknown, and they can continue during the final comparison.
 		load.ConvergenceTimeout = visibilityTimeout
 	}

@@ -37,4 +37,7 @@
 //   - large-tree: The same renames, of one directory with 6,000 files.
 //   - nfs: --nfs adds it. Three NFS hosts for each mount read, replace, edit and lock the files of register, shared and
 //     locked. They speak the protocol without a kernel, save by close or unlock, and reboot after an error.
+//
+// A further mount with --shared-opens joins ranges, indexed and append with two processes each. Between their steps,
+// one process there takes part in register, shared, locked, mmap and sqlite.
 package workload

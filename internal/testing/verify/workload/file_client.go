@@ -22,6 +22,8 @@ type fileClient struct {
 	failureCount int
 	// lockUsers is read-locked by each client of the host while it may hold a file lock.
 	lockUsers *sync.RWMutex
+	// hasSharedOpens is set if the unlock of another process can save this one's writes.
+	hasSharedOpens bool
 }
 
 // finishOperation records operation. After an error the client backs off and attaches again,

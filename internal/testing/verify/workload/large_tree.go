@@ -23,7 +23,7 @@ func (w *Workload) addLargeTree(host int, name string) {
 	}
 	var writers [largeTreeWriterCount]*fileClient
 	for index := range writers {
-		writers[index] = w.startFileClient(index, fmt.Sprint(name, "-", index))
+		writers[index] = w.startFileClient(index%len(w.config.Mounts), fmt.Sprint(name, "-", index))
 	}
 	var t *tree
 	hasKnownPaths := false

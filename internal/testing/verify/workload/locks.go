@@ -131,6 +131,7 @@ func (c *fileClient) lockAndClose(file *fileagent.File, document guardedDocument
 	if err == nil {
 		lock.Acquired = c.recorder.Now()
 		c.accessUnderLock(file, document, lock, beforeSave)
+		lock.ReleaseCall = cmp.Or(lock.ReleaseCall, c.recorder.Now())
 	} else if document.lock.IsNonBlocking && errors.Is(err, unix.EAGAIN) {
 		err = nil
 	}
@@ -155,7 +156,7 @@ func (c *fileClient) accessUnderLock(
 		if document.hasSidecar() {
 			write = c.writeDocument(document.target, history.Replace, beforeSave)
 		} else {
-			write = c.writeUnderLock(file, document, beforeSave, remaining == 1 && c.random.IntN(2) == 0)
+			write = c.writeUnderLock(file, document, lock, beforeSave, remaining == 1 && c.random.IntN(2) == 0)
 		}
 		write.Base, write.Lock = previous.Value, lock
 		if write.IsAcknowledged() {
@@ -182,11 +183,14 @@ func (c *fileClient) readUnderLock(file *fileagent.File, document guardedDocumen
 }
 
 func (c *fileClient) writeUnderLock(
-	file *fileagent.File, document guardedDocument, beforeSave func(), isSavedByUnlock bool,
+	file *fileagent.File, document guardedDocument, lock *history.Operation, beforeSave func(), isSavedByUnlock bool,
 ) *history.Operation {
 	write, data := c.startWrite(document.target, cmp.Or(document.method, history.Edit))
 	dataFile := cmp.Or(document.dataFile, file)
 	var err error
+	if document.isRecord() && c.hasSharedOpens {
+		write.SaveCall = c.recorder.Now()
+	}
 	if document.isRecord() {
 		err = dataFile.WriteRange(document.lock.Offset, data)
 	} else {
@@ -196,8 +200,9 @@ func (c *fileClient) writeUnderLock(
 		return c.finishOperation(write, err)
 	}
 	beforeSave()
-	write.SaveCall = c.recorder.Now()
+	write.SaveCall = cmp.Or(write.SaveCall, c.recorder.Now())
 	if isSavedByUnlock && write.Method != history.Map {
+		lock.ReleaseCall = c.recorder.Now()
 		// A flock is not downgraded atomically.
 		if shared := document.lock; shared.Kind != fileagent.Flock && c.random.IntN(3) == 0 {
 			shared.IsShared = true

@@ -49,9 +49,9 @@ func (w *Workload) addNFSHosts(host int, name string) {
 			client: w.newClient(fmt.Sprintf("%s%d-%d/process", name, host, index), history.File), workload: w,
 			gatewayIndex: host + index,
 		}
-		h.hasOldHandles = true // Any earlier fault can have ended its session.
 		w.loops = append(w.loops, clientLoop{&h.client, func() {
 			var cancel context.CancelFunc
+			h.openCall = h.recorder.Now()
 			h.ctx, cancel = context.WithTimeout(w.lifetime, nfsStepTimeout)
 			defer cancel()
 			runStep(h)
@@ -82,6 +82,10 @@ func (h *nfsHost) finishOperation(operation *history.Operation, err error) bool 
 	operation.IsErrorDefinite = isAnyError(err, nfsclient.StatusError(nfsv4.NFS4ERR_NOENT),
 		nfsclient.StatusError(nfsv4.NFS4ERR_EXIST), nfsclient.StatusError(nfsv4.NFS4ERR_STALE))
 	operation.IsIOError = errors.Is(err, nfsclient.StatusError(nfsv4.NFS4ERR_IO))
+	if err != nil && h.ctx.Err() != nil {
+		operation.Timeout = max(1, nfsStepTimeout-(operation.Call-operation.OpenCall))
+	}
+	operation.IsSessionLost = err != nil && operation.Timeout == 0 && !operation.IsIOError && !operation.IsErrorDefinite
 	h.recorder.RecordOperation(operation, err)
 	h.rebootAfter(err)
 	return err == nil

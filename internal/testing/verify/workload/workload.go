@@ -33,6 +33,8 @@ const (
 type Config struct {
 	Seed   uint64
 	Mounts []devcluster.MountInfo
+	// SharedOpensMount, if set, is a further mount with --shared-opens. Its host index follows those of Mounts.
+	SharedOpensMount *devcluster.MountInfo
 	// NFSAddresses has the servers of the workload NFSName.
 	NFSAddresses []string
 	// Names is a subset of ListNames.
@@ -59,6 +61,8 @@ type Workload struct {
 	idleScenarios []idleScenario
 	// lockUsers is indexed by host.
 	lockUsers []sync.RWMutex
+	// sharedOpensUsers is locked, or read-locked, during each step on Config.SharedOpensMount.
+	sharedOpensUsers sync.RWMutex
 
 	appendCount atomic.Int64
 	currentLog  atomic.Int64
@@ -149,16 +153,18 @@ func ListDefaultNames() []string {
 
 // Start starts the client processes and creates the initial files.
 func Start(config Config) (*Workload, error) {
-	w := &Workload{config: config, lockUsers: make([]sync.RWMutex, len(config.Mounts))}
+	w := &Workload{config: config, lockUsers: make([]sync.RWMutex, len(config.Mounts)+1)}
 	w.lifetime, w.endLifetime = context.WithCancel(context.Background())
 	for host := range config.Mounts {
-		w.probes = append(w.probes, w.startFileClient(host, "probe"))
-		w.probes[host].hasOldHandles = true // Its database connection stays open.
+		w.addProbe(host)
 		w.addFileLoop(host, "reader", func(c *fileClient) { c.readDocument(w.drawReadTarget(c.random)) })
 		for _, name := range config.Names {
 			loopsByName[name](w, host, name)
 		}
 		w.addObjectLoop(fmt.Sprint("reader-", host), func(c *objectClient) { c.readDocument(w.drawReadTarget(c.random)) })
+	}
+	if config.SharedOpensMount != nil {
+		w.addSharedOpensHost()
 	}
 	if w.startErr == nil {
 		w.startErr = w.createInitialFiles()
@@ -171,6 +177,11 @@ func Start(config Config) (*Workload, error) {
 	return w, nil
 }
 
+func (w *Workload) addProbe(host int) {
+	w.probes = append(w.probes, w.startFileClient(host, "probe"))
+	w.probes[host].hasOldHandles = true // Its database connection stays open.
+}
+
 func (w *Workload) newClient(name string, side history.Side) client {
 	w.clientCount++
 	return client{
@@ -179,7 +190,10 @@ func (w *Workload) newClient(name string, side history.Side) client {
 }
 
 func (w *Workload) getMount(host int) devcluster.MountInfo {
-	return w.config.Mounts[host%len(w.config.Mounts)]
+	if w.hasSharedOpens(host) {
+		return *w.config.SharedOpensMount
+	}
+	return w.config.Mounts[host]
 }
 
 func (w *Workload) startAgent(host int) (*fileagent.Agent, error) {
@@ -195,7 +209,7 @@ func (w *Workload) startFileClient(host int, name string) *fileClient {
 	}
 	return &fileClient{
 		client: w.newClient(w.getMount(host).Host+"/"+name, history.File), agent: agent,
-		lockUsers: &w.lockUsers[host%len(w.lockUsers)],
+		lockUsers: &w.lockUsers[host], hasSharedOpens: w.hasSharedOpens(host),
 	}
 }
 
@@ -217,7 +231,8 @@ func (w *Workload) startGroup(host int, name string) *clientGroup {
 	group := &clientGroup{name: fmt.Sprint("g", w.clientCount), host: host}
 	for index := range group.files {
 		clientName := fmt.Sprintf("%s-%s-%d", name, group.name, index)
-		group.files[index], group.objects[index] = w.startFileClient(host+index, clientName), w.newObjectClient(clientName)
+		group.files[index] = w.startFileClient((host+index)%len(w.config.Mounts), clientName)
+		group.objects[index] = w.newObjectClient(clientName)
 	}
 	return group
 }
@@ -285,6 +300,7 @@ func (w *Workload) Stop() {
 // RunWithLockedWrite calls action while a process on host holds an exclusive lock and unsaved
 // data, and then lets the process save. It does not call action if the lock or the write fails.
 func (w *Workload) RunWithLockedWrite(host int, action func()) {
+	defer w.reserveHost(host)()
 	probe := w.probes[host]
 	_ = probe.agent.AttachMount() // The host may have been remounted. The open below records a failure.
 	probe.runCriticalSection(chooseElement(probe.random, append([]guardedDocument{contendedFile}, lockedFiles...)...),
@@ -293,6 +309,7 @@ func (w *Workload) RunWithLockedWrite(host int, action func()) {
 
 // RunWithLocklessWrite is RunWithLockedWrite for a host on which no process holds a lock.
 func (w *Workload) RunWithLocklessWrite(host int, action func()) {
+	defer w.reserveHost(host)()
 	probe := w.probes[host]
 	probe.lockUsers.Lock()
 	defer probe.lockUsers.Unlock()
