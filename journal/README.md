@@ -109,6 +109,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Validating each open and stat, against read leases on files](decisions/read-leases.md)
 - [Documents of real sizes](decisions/real-sizes.md)
 - [A rename always moves the inode](decisions/rename-moves-the-inode.md)
+- [Comparing replicas](decisions/replica-comparison.md)
 - [CPU and latency of replication](decisions/replication-cpu.md)
 - [The independent reproduction scripts on the new mount](decisions/reproductions-on-the-client-core.md)
 - [The mount's CPU for each call: fewer requests, and no single thread](decisions/request-loop.md)
@@ -187,6 +188,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A clock jump gave every machine a certificate that was not yet valid](bugs/certificates-of-a-clock-jump.md)
 - [A mount kept the duration of its first lease](bugs/changed-lease-duration.md)
 - [Strict and stale listings showed deleted keys](bugs/checked-listing-showed-deleted-keys.md)
+- [The checker excused what the contract does not](bugs/checker-exemptions.md)
 - [What the checker found](bugs/checker-findings.md)
 - [After a short fault, checks of the bucket starved the imports](bugs/checks-starved-the-imports.md)
 - [Some checks used outdated permissions, or counted group 0](bugs/checks-with-outdated-permissions.md)
@@ -260,6 +262,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [An expired holder wrote through another user's mount of its host](bugs/fencing-across-users.md)
 - [A flock upgrade that times out in the queue keeps a stale snapshot (open)](bugs/flock-upgrade-that-times-out.md)
 - [On MinIO a large object of the type multipart/form-data was never exported](bugs/form-content-type.md)
+- [Two runs of the format test took each other's addresses](bugs/format-test-and-its-addresses.md)
 - [The former owner of a file could call fchmod](bugs/former-owner.md)
 - [A leader whose clock omitted a pause answered stale reads](bugs/frozen-clock.md)
 - [`fsck` passed a stuck file that kept changing](bugs/fsck-of-a-changing-file.md)
