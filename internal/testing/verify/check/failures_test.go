@@ -9,19 +9,21 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
 )
 
-func newFault(name, target string, startSeconds, endSeconds time.Duration) history.Fault {
-	return history.Fault{Name: name, Target: target, Start: startSeconds * time.Second, End: endSeconds * time.Second}
+func toDuration(seconds int) time.Duration { return time.Duration(seconds) * time.Second }
+
+func newFault(name, target string, startSeconds, endSeconds int) history.Fault {
+	return history.Fault{Name: name, Target: target, Start: toDuration(startSeconds), End: toDuration(endSeconds)}
 }
 
 // addError adds a read by client that fails with EIO.
-func (b *builder) addError(client string, callSeconds, returnSeconds time.Duration) *history.Operation {
+func (b *builder) addError(client string, callSeconds, returnSeconds int) *history.Operation {
 	read := b.addRead(history.File, 0)
-	read.Client, read.Error, read.Call, read.Return = client, "EIO", callSeconds*time.Second, returnSeconds*time.Second
+	read.Client, read.Error, read.Call, read.Return = client, "EIO", toDuration(callSeconds), toDuration(returnSeconds)
 	return read
 }
 
-func (b *builder) addStarvation(endSeconds time.Duration, share float64) {
-	b.Starvation = []history.Starvation{{Interval: history.Interval{End: endSeconds * time.Second}, Share: share}}
+func (b *builder) addStarvation(endSeconds int, share float64) {
+	b.Starvation = []history.Starvation{{Interval: history.Interval{End: toDuration(endSeconds)}, Share: share}}
 }
 
 func TestErrorNeedsACauseThatTheContractNames(t *testing.T) {
