@@ -84,3 +84,19 @@ func TestReclaimedAppenderFollowsOtherAppends(t *testing.T) {
 	h.runSource(`write_synced(log, b"c,")`)
 	f.requireContent("log", "old,a,b,other,c,")
 }
+
+// Linux sends no SETATTR for the O_TRUNC of an empty file, and after a stat it opens by handle.
+func TestReadWriteRewriteOfAnEmptyFileIsPublishedWhole(t *testing.T) {
+	f := newFixture(t)
+	h := f.mountHost(0)
+	for name, flags := range map[string]string{"with create": "os.O_CREAT", "without create": "0"} {
+		f.writeFile(name, "")
+		h.runSource(defineOpens + fmt.Sprintf(`
+		os.stat(%q)
+		report = os.open(%[1]q, os.O_RDWR | os.O_TRUNC | %s)
+		write_synced(report, b"half")`, name, flags))
+		f.requireContent(name, "")
+		h.runSource(`os.write(report, b" and rest"); os.close(report)`)
+		f.requireContent(name, "half and rest")
+	}
+}

@@ -252,7 +252,7 @@ func (c *openCall) openExisting(location model.Location) error {
 	stat := opened.GetStat()
 	added := &view{handle: c.client.makeHandle(location, &stat), file: opened}
 	added.usage.lacksCreate = c.lacksCreate() && !c.isReclaim
-	added.usage.mayBeRewrite = added.usage.lacksCreate && c.mode == writeMode && stat.Size == 0
+	added.usage.mayBeRewrite = added.usage.lacksCreate && c.mode.hasWrite() && stat.Size == 0
 	if added.usage.mayBeRewrite || c.truncates() && entry.Stat.Size == 0 {
 		added.handle.viewNumber = emptyRewriteFlag
 	}
@@ -358,7 +358,7 @@ func (c *openCall) openHandle() error {
 		// The client can be resuming a view whose committed writes have become a conflict copy.
 		return c.redirectOpen()
 	case c.isReopen: // The root of a bind mount keeps its handle across revisions.
-	case file.findJoinedView(c, false, newest) != nil, !c.canStartFrom(newest), c.mode == writeMode && newest.Size == 0:
+	case file.findJoinedView(c, false, newest) != nil, !c.canStartFrom(newest), c.mode.hasWrite() && newest.Size == 0:
 		return c.redirectOpen()
 	}
 	opened, err := c.openEntry(location, &entry)

@@ -145,7 +145,7 @@ func (c *openCall) continueView(t *takeover, v *view) error {
 // mayBeEmptyRewrite describes a view without a draft that is reclaimed with mode.
 func (v *view) mayBeEmptyRewrite(mode openMode) bool {
 	stat := v.file.GetStat()
-	return mode == writeMode && v.handle.viewNumber&emptyRewriteFlag != 0 && stat.Size == 0 &&
+	return mode.hasWrite() && v.handle.viewNumber&emptyRewriteFlag != 0 && stat.Size == 0 &&
 		stat.Revision == v.handle.revision
 }
 
