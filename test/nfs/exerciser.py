@@ -14,7 +14,6 @@ class Exerciser:
         self.history = collections.deque(maxlen=100)
 
     def run_operations(self, operation_count):
-        """Closes the file at the end, and returns the SHA-256 of the content that it must have."""
         frequent = [self.read_range, self.write_range, self.read_mapping, self.write_mapping, self.truncate_file]
         rare = [self.read_directly, self.write_directly, self.append_bytes, self.copy_range, self.sync_file,
                 self.drop_cache, self.reopen_file]
@@ -28,6 +27,10 @@ class Exerciser:
                 assert actual_size in (None, len(self.expected)), f"size {actual_size}, expected {len(self.expected)}"
             except (AssertionError, OSError) as error:
                 raise AssertionError(f"seed {self.seed}, last operations:\n" + "\n".join(self.history)) from error
+        return self
+
+    def close_file(self):
+        """Returns the SHA-256 of the content that the file must have."""
         os.close(self.descriptor)
         with open(self.path, "rb") as file:
             self.compare_range(0, len(self.expected), file.read())

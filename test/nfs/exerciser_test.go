@@ -63,9 +63,19 @@ func TestExerciserSurvivesKillsOfItsGateway(t *testing.T) {
 func (h *host) startExerciser(seed uint32) (awaitResult func()) {
 	f := h.fixture
 	h.runSource(exerciserSource)
-	await := h.startSource(fmt.Sprintf(`print(Exerciser("file", %d).run_operations(%d))`, seed, *operationCount))
+	done := make(chan error, 1)
+	go func() {
+		// Each batch has its own timeout, which therefore measures a lack of progress.
+		const batchSize = 20
+		_, err := h.trySource(fmt.Sprintf(`exerciser = Exerciser("file", %d)`, seed))
+		for remainingCount := *operationCount; remainingCount > 0 && err == nil; remainingCount -= batchSize {
+			_, err = h.trySource(fmt.Sprintf(`exerciser.run_operations(%d)`, min(remainingCount, batchSize)))
+		}
+		done <- err
+	}()
 	return func() {
-		digest := await()
+		require.NoError(f, <-done)
+		digest := h.runSource(`print(exerciser.close_file())`)
 		content, err := os.ReadFile(f.getPath("file"))
 		require.NoError(f, err)
 		require.Equal(f, digest, fmt.Sprintf("%x", sha256.Sum256(content)))

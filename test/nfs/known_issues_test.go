@@ -1,12 +1,17 @@
 package nfs
 
 import (
+	"bytes"
 	"testing"
+	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
-// In each of these, a program that relies on the present result sends the same requests.
+// In most of these, a program that relies on the present result sends the same requests: see equal_requests_test.go.
 
 func TestUnlockDoesNotPublishTheEditOfAnotherProcess(t *testing.T) {
 	f := newFixture(t)
@@ -38,4 +43,135 @@ func TestTwoWritersOfANewFileWithoutTruncationDoNotMix(t *testing.T) {
 		os.write(second, b"bbbb")
 		get_errno(os.close, first), get_errno(os.close, second)`)
 	devclustertest.ExpectViolation(t, "writers of a new file", f.checkContent("report", "aaaaaaaa"))
+}
+
+// checkSource returns the exception of source.
+func (p *process) checkSource(source string) error {
+	_, err := p.trySource(source)
+	return err
+}
+
+func TestLockDoesNotRefreshTheReaderOfAnotherProcess(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("report", "old")
+	reader := f.mountHost(0)
+	locker := reader.startProcess()
+	reader.runSource(`report = os.open("report", os.O_RDONLY); os.read(report, 1)`)
+	locker.runSource(`report = os.open("report", os.O_RDONLY)`)
+	f.writeFile("report", "NEW")
+	locker.runSource(`fcntl.flock(report, fcntl.LOCK_SH)`)
+	devclustertest.ExpectViolation(t, "lock by another process",
+		compareContent("ld", []byte(reader.runSource(`print(os.read(report, 2).decode())`)), nil))
+}
+
+func TestRenameBeforeAFlushDoesNotEmptyTheObject(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("report", "old")
+	f.waitForObject("report", "old")
+	f.mountHost(1).runSource(defineOpens + `
+		report = open_rewrite("temporary")
+		os.rename("temporary", "report")`)
+	var violation error
+	for deadline := time.Now().Add(timeout); violation == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
+		body, err := f.bucket.GetObject(t.Context(), "report", "")
+		require.NoError(t, err)
+		violation = compareContent("old", body, nil)
+	}
+	devclustertest.ExpectViolation(t, "rename before a flush", violation)
+}
+
+func TestProcessDoesNotExcludeItselfThroughASecondOpen(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("report", "old")
+	h := f.mountHost(2)
+	h.runSource(`
+		reader = os.open("report", os.O_RDONLY)
+		fcntl.lockf(reader, fcntl.LOCK_SH)
+		writer = os.open("report", os.O_RDWR)`)
+	devclustertest.ExpectViolation(t, "second open of a lock holder",
+		h.checkSource(`fcntl.lockf(writer, fcntl.LOCK_EX | fcntl.LOCK_NB)`))
+}
+
+func TestLockFileRefreshesAnOpenDescriptor(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("lock", "")
+	f.writeFile("report", "old")
+	h := f.mountHost(0)
+	h.runSource(`lock, report = os.open("lock", os.O_RDWR), os.open("report", os.O_RDWR)`)
+	f.runLocalSource("import fcntl", `
+		fcntl.flock(os.open("lock", os.O_RDWR), fcntl.LOCK_EX)
+		open("report", "r+").write("new")`)
+	content := h.runSource(`fcntl.flock(lock, fcntl.LOCK_EX); print(os.read(report, 3).decode())`)
+	devclustertest.ExpectViolation(t, "descriptor under a lock file", compareContent("new", []byte(content), nil))
+}
+
+// tail -F finds a truncation by the size of its descriptor, or by another inode number of the name.
+func TestFollowerNoticesATruncation(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("log", "old records")
+	h := f.mountWithOptions(1, mountOptions+",actimeo=0")
+	h.runSource(`log = os.open("log", os.O_RDONLY); os.read(log, 100)`)
+	f.writeFile("log", "new")
+	devclustertest.ExpectViolation(t, "follower of a truncated log",
+		h.checkSource(`assert os.fstat(log).st_size == 3 or os.fstat(log).st_ino != os.stat("log").st_ino`))
+}
+
+func TestHolderWritesLessThanItHasTruncatedByName(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("pid", "1234\n")
+	f.mountHost(2).runSource(`run_shell("exec 9<>pid; flock -n 9; : >pid; echo 99 >&9; flock -u 9 || true")`)
+	devclustertest.ExpectViolation(t, "shorter write after a truncation by name", f.checkContent("pid", "99\n"))
+}
+
+// loseLock takes the lock of the file "lock" from the process of h, which has its descriptor lock.
+func (h *host) loseLock() {
+	f := h.fixture
+	h.runSource(`lock = os.open("lock", os.O_RDWR); fcntl.flock(lock, fcntl.LOCK_EX)`)
+	h.Pause()
+	f.runLocalSource("import fcntl", `
+		fcntl.flock(os.open("lock", os.O_RDWR), fcntl.LOCK_EX)`)
+	h.Resume()
+	h.runSource(`
+		assert_equal(get_errno(write_file, "data", "stale"), "EIO")
+		assert_equal(get_errno(os.read, lock, 1), "EIO")`)
+}
+
+func TestFenceEndsWithTheCloseOfTheHolderBesideAnIdleOpen(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("lock", "1")
+	h := f.mountHost(0)
+	h.startProcess().runSource(`idle = os.open("lock", os.O_RDWR)`)
+	h.loseLock()
+	h.runSource(`get_errno(os.close, lock)`)
+	devclustertest.ExpectViolation(t, "fence beside an idle open", h.checkSource(`write_file("data", "new")`))
+}
+
+func TestHolderThatHasDroppedItsPrivilegesIsFenced(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("lock", "1")
+	h := f.mountHost(1)
+	h.loseLock()
+	devclustertest.ExpectViolation(t, "holder under another user",
+		h.checkSource(`set_user(1000); assert_equal(get_errno(write_file, "data", "stale"), "EIO")`))
+}
+
+// The host writes the file. A second process opens it and a third looks it up, while the first one stalls.
+func TestLastAttemptOfAStalledOpenSucceedsBesideAWriter(t *testing.T) {
+	const stallDuration = 1500 * time.Millisecond
+	f := newFixture(t)
+	f.writeFile("scan", "first")
+	ctx, client := t.Context(), f.connectClient(f.cluster.Info.NFSAddresses[0])
+	directory, path := f.lookupPath(client, f.name), f.name+"/scan"
+	_, err := client.OpenFile(ctx, directory, makeOpen("scan", nfsv4.OPEN4_SHARE_ACCESS_WRITE))
+	require.NoError(t, err)
+	byHandle := nfsv4.Open4args{ShareAccess: nfsv4.OPEN4_SHARE_ACCESS_READ, Claim: &nfsv4.OpenClaim4_CLAIM_FH{}}
+	_, err = client.OpenFile(ctx, f.lookupPath(client, path), byHandle)
+	requireStatus(t, nfsv4.NFS4ERR_STALE, err)
+	_, err = client.OpenFile(ctx, directory, makeOpen("scan", nfsv4.OPEN4_SHARE_ACCESS_READ))
+	require.NoError(t, err)
+	time.Sleep(stallDuration)
+	if cached := f.lookupPath(client, path); bytes.Equal(cached, f.lookupPath(client, path)) {
+		_, err = client.OpenFile(ctx, cached, byHandle)
+	}
+	devclustertest.ExpectViolation(t, "stalled open", err)
 }

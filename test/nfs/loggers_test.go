@@ -69,6 +69,19 @@ func TestAppendFollowsTheBytesWithWhichALockedEditHasMerged(t *testing.T) {
 	}
 }
 
+func TestIdleLoggerContinuesDuringALockedEditAfterATakeover(t *testing.T) {
+	f, h := newLogFixture(t)
+	h.SetTarget(f.cluster.Info.NFSAddresses[1])
+	editor := h.startProcess()
+	editor.runSource(defineEdit + `
+		set_user(1000)
+		editor = os.open("log", os.O_RDWR)
+		edit_header(editor, b"N")`)
+	h.runSource(`write_synced(log, b"b,")`)
+	editor.runSource(`fcntl.flock(editor, fcntl.LOCK_UN)`)
+	f.requireContent("log", "Nld,a,b,")
+}
+
 func TestLockedEditFollowsAnAppendThatHasMoved(t *testing.T) {
 	f := newFixture(t)
 	f.writeFile("log", "old,")

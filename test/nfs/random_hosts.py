@@ -1,8 +1,9 @@
 """One process of TestRandomProgramsOfSeveralHosts. It runs on NFS hosts and on the FUSE host."""
 
-import collections, fcntl, os, random, zlib
+import collections, errno, fcntl, os, random, zlib
 
 MAX_PADDING_BYTES = 6000
+COUNTER_BYTES, COUNTER_COUNT = 8, 4
 
 
 def make_record(name, index, generator):
@@ -25,11 +26,38 @@ def read_bytes(path):
         return file.read()
 
 
+def increment_counter(descriptor, offset):
+    os.pwrite(descriptor, b"%08d" % (int(os.pread(descriptor, COUNTER_BYTES, offset)) + 1), offset)
+    os.fsync(descriptor)
+
+
+def check_records(name, content, expected):
+    records = parse_records(content)
+    assert sorted(records) == sorted(expected), (name, len(records), len(expected), set(expected) ^ set(records))
+
+
+def check_files(results):
+    """Compares the shared files with the results of all programs."""
+    check_records("ledger", read_bytes("ledger"), [record for result in results for record in result[0]])
+    for log_name in {result[1] for result in results}:
+        own_results, content = [result for result in results if result[1] == log_name], read_bytes(log_name)
+        check_records(log_name, content[COUNTER_BYTES:], [record for result in own_results for record in result[2]])
+        assert int(content[:COUNTER_BYTES]) == sum(result[3] for result in own_results), (log_name, content[:COUNTER_BYTES])
+    content = read_bytes("counters")
+    total = sum(int(content[offset:offset + COUNTER_BYTES]) for offset in range(0, len(content), COUNTER_BYTES))
+    assert total == sum(result[4] for result in results), (content, [result[4] for result in results])
+    for name in os.listdir():
+        if ".conflict-" in name:
+            assert name.startswith("report") and len(parse_records(read_bytes(name))) == 1, name
+
+
 class Program:
     """Changes the files that all programs share, and one of its own, which it compares with a local file."""
 
-    def __init__(self, name, seed, local_directory, omitted_step=None):
-        self.omitted_step = omitted_step
+    def __init__(self, name, host_name, seed, local_directory, omitted_steps=(), is_interrupted=False):
+        self.omitted_steps, self.is_interrupted, self.log_name = omitted_steps, is_interrupted, f"log-{host_name}"
+        self.log, self.counters = os.open(self.log_name, os.O_WRONLY | os.O_CREAT | os.O_APPEND), os.open("counters", os.O_RDWR)
+        self.logged_records, self.edit_count, self.increment_count = [], 0, 0
         self.name, self.generator, self.local_path = name, random.Random(f"{seed} {name}"), f"{local_directory}/{name}"
         self.ledger = os.open("ledger", os.O_RDWR | os.O_APPEND)
         self.synced_records, self.seen_count, self.history = [], 0, collections.deque(maxlen=6)
@@ -40,7 +68,7 @@ class Program:
         self.append_through_logger(b"first\n")
 
     def run_steps(self, step_count, step_names):
-        step_names = [name for name in step_names if name != self.omitted_step]
+        step_names = [name for name in step_names if name not in self.omitted_steps]
         for _ in range(step_count):
             getattr(self, self.generator.choice(step_names))()
 
@@ -62,6 +90,33 @@ class Program:
         assert set(records) >= set(self.synced_records), f"{set(self.synced_records) - set(records)} are lost"
         self.seen_count = len(records)
 
+    def append_to_host_log(self):
+        reopens, record = self.generator.random() < 0.5, make_record(self.name, len(self.logged_records), self.generator)
+        descriptor = os.open(self.log_name, os.O_WRONLY | os.O_CREAT | os.O_APPEND) if reopens else self.log
+        os.write(descriptor, record)
+        os.fsync(descriptor)
+        self.logged_records += parse_records(record)
+        if reopens:
+            os.close(descriptor)
+
+    def edit_host_log(self):
+        descriptor = os.open(self.log_name, os.O_RDWR)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        increment_counter(descriptor, 0)
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        os.close(descriptor)
+        self.edit_count += 1
+
+    def increment_under_range_lock(self):
+        offset = self.generator.randrange(COUNTER_COUNT) * COUNTER_BYTES
+        fcntl.lockf(self.counters, fcntl.LOCK_EX, COUNTER_BYTES, offset)
+        increment_counter(self.counters, offset)
+        fcntl.lockf(self.counters, fcntl.LOCK_UN, COUNTER_BYTES, offset)
+        self.increment_count += 1
+
+    def format_result(self):
+        return repr((self.synced_records, self.log_name, self.logged_records, self.edit_count, self.increment_count))
+
     def stat_ledger(self):
         os.close(os.open("ledger", os.O_RDWR))
         os.fstat(self.ledger)
@@ -79,7 +134,12 @@ class Program:
         os.close(descriptor)
 
     def read_report(self):
-        records = parse_records(read_bytes("report"))
+        try:
+            records = parse_records(read_bytes("report"))
+        except OSError as error:  # A takeover cannot continue a new open of a file that has been replaced.
+            if self.is_interrupted and error.errno in (errno.EIO, errno.ESTALE):
+                return
+            raise
         assert len(records) == 1, f"the report has the records {records}"
 
     def append_through_logger(self, data):

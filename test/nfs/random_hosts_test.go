@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 )
 
 var (
@@ -26,27 +28,37 @@ var (
 	hostsRoundCount     = flag.Int("hosts-rounds", 3, "its rounds, each of which ends with a takeover")
 	hostsStepCount      = flag.Int("hosts-steps", 15, "the steps of each of its programs in a round")
 	hostsSteps          = flag.String("hosts-step-names",
-		"append_under_lock,read_ledger,stat_ledger,rewrite_report,read_report,change_own_file",
+		"append_under_lock,read_ledger,stat_ledger,rewrite_report,read_report,change_own_file,stat_ledger_by_name,"+
+			"append_to_host_log,edit_host_log,increment_under_range_lock",
 		"the methods of random_hosts.py from which those steps are drawn")
 	hostsInterrupt = flag.Bool("hosts-interrupt", false, "also move the NFS hosts while their programs run")
+	hostsKill      = flag.Bool("hosts-kill", false, "kill the gateway from which a host moves")
 )
 
 // Four processes of two users on each of two NFS hosts, a FUSE host and an object client share files. No revision may
 // be a mix, no synced record may be lost, and a process's own file must equal a local one.
 func TestRandomProgramsOfSeveralHosts(t *testing.T) {
 	for seed := *hostsSeed; seed < *hostsSeed+*hostsSeedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { newFixture(t).runRandomPrograms(seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if *hostsKill {
+				newClusterFixture(t, devcluster.Config{NFSExport: devcluster.LoopbackExport}).runRandomPrograms(seed)
+			} else {
+				newFixture(t).runRandomPrograms(seed)
+			}
+		})
 	}
 }
 
 func (f *fixture) runRandomPrograms(seed int) {
 	f.writeFile("ledger", "")
-	f.runLocalSource(randomProgramSource, `
-		open("report", "wb").write(make_record("first", 0, random.Random(0)))
-		os.chmod("report", 0o666)`)
+	f.writeFile("report", formatRecord("first 0 "))
+	f.writeFile("counters", strings.Repeat("0", 32))
+	for _, hostName := range []string{"0", "1", "fuse"} {
+		f.writeFile("log-"+hostName, "00000000")
+	}
 	hosts := []*host{f.mountHost(0), f.mountHost(1)}
 	// An unlock can publish the rewrite of another process of its user, so one user does not lock, and one not rewrite.
-	omittedSteps := []string{"rewrite_report", "append_under_lock"}
+	omittedSteps := []string{"rewrite_report", "append_under_lock,edit_host_log,increment_under_range_lock"}
 	var programs []*process
 	for index := range 8 {
 		program := hosts[index%2].startProcess()
@@ -54,72 +66,122 @@ func (f *fixture) runRandomPrograms(seed int) {
 		program.runSource(fmt.Sprintf(`
 		set_user(%d)
 		os.mkdir(local_directory := "/tmp/%s-%d")
-		program = Program("nfs%[3]d", %d, local_directory, %q)`,
-			1000+index/4, f.name, index, seed, omittedSteps[index/4]))
+		program = Program("nfs%[3]d", %d, %d, local_directory, %q.split(","), %q == "true")`,
+			1000+index/4, f.name, index, index%2, seed, omittedSteps[index/4], fmt.Sprint(*hostsInterrupt)))
 		programs = append(programs, program)
 	}
 	steps := fmt.Sprintf(`program.run_steps(%d, %q.split(","))`, *hostsStepCount, *hostsSteps)
-	generator, gatewayIndexes := rand.New(rand.NewPCG(uint64(seed), 0)), []int{0, 1}
-	moveHost := func() {
-		index := generator.IntN(len(hosts))
-		gatewayIndexes[index] = (gatewayIndexes[index] + 1 + generator.IntN(2)) % len(f.cluster.Gateways)
-		hosts[index].SetTarget(f.cluster.Info.NFSAddresses[gatewayIndexes[index]])
-	}
+	resultPath := filepath.Join(f.TempDir(), "results")
+	moveHost := f.newHostMover(hosts, rand.New(rand.NewPCG(uint64(seed), 0)))
 	for round := range *hostsRoundCount {
 		var awaits []func() string
 		for _, program := range programs {
 			awaits = append(awaits, program.startSource(steps))
 		}
-		stopReading := f.startObjectReader("report")
+		stopObjectClient := f.startObjectClient("report", rand.New(rand.NewPCG(uint64(seed), uint64(round+1))))
 		f.runLocalSource(randomProgramSource, fmt.Sprintf(`
-		program = Program("fuse%d", %d, %q)
+		program = Program("fuse%d", "fuse", %d, %q)
 		%s
-		open("synced", "a").writelines(record + "\n" for record in program.synced_records)`,
-			round, seed, f.TempDir(), steps))
+		print(program.format_result(), file=open(%q, "a"))`, round, seed, f.TempDir(), steps, resultPath))
 		if *hostsInterrupt {
 			moveHost()
 		}
 		for _, await := range awaits {
 			await()
 		}
-		stopReading()
+		stopObjectClient()
 		moveHost()
 	}
-	synced, err := os.ReadFile(f.getPath("synced"))
+	results, err := os.ReadFile(resultPath)
 	require.NoError(f, err)
 	for _, program := range programs {
-		synced = fmt.Appendln(synced, program.runSource(`print(*program.synced_records, sep="\n")`))
+		results = fmt.Appendln(results, program.runSource(`print(program.format_result())`))
 	}
-	f.writeFile("synced", string(synced))
-	f.runLocalSource(randomProgramSource, `
-		records, expected = parse_records(read_bytes("ledger")), list(filter(None, open("synced").read().splitlines()))
-		assert sorted(records) == sorted(expected), (len(records), len(expected), set(expected) ^ set(records))
-		for name in os.listdir():
-			if ".conflict-" in name:
-				assert name.startswith("report") and len(parse_records(read_bytes(name))) == 1, name`)
+	require.NoError(f, os.WriteFile(resultPath, results, 0o600))
+	f.runLocalSource(randomProgramSource, fmt.Sprintf(`
+		check_files(list(map(eval, open(%q))))`, resultPath))
 	ledger, err := os.ReadFile(f.getPath("ledger"))
 	require.NoError(f, err)
 	f.waitForObject("ledger", string(ledger))
+	f.checkVersions(string(ledger))
 }
 
-// startObjectReader checks that each version of key which it gets is one record of random_hosts.py.
-func (f *fixture) startObjectReader(key string) (stop func()) {
+// newHostMover returns a function that gives one of hosts another gateway. With -hosts-kill it kills the former one.
+func (f *fixture) newHostMover(hosts []*host, generator *rand.Rand) (moveHost func()) {
+	gatewayIndexes := []int{0, 1}
+	return func() {
+		movedIndex := generator.IntN(len(hosts))
+		formerIndex := gatewayIndexes[movedIndex]
+		if *hostsKill {
+			f.cluster.Gateways[formerIndex].Kill()
+		}
+		for index, h := range hosts {
+			if index == movedIndex || *hostsKill && gatewayIndexes[index] == formerIndex {
+				gatewayIndexes[index] = (formerIndex + 1 + generator.IntN(2)) % len(f.cluster.Gateways)
+				h.SetTarget(f.cluster.Info.NFSAddresses[gatewayIndexes[index]])
+			}
+		}
+		if *hostsKill {
+			require.NoError(f, f.cluster.Gateways[formerIndex].Restart(f.Context()))
+			f.waitForHealthyNodes()
+		}
+	}
+}
+
+// formatRecord returns a record of random_hosts.py.
+func formatRecord(fields string) string {
+	return fmt.Sprintf("%s %08x\n", fields, crc32.ChecksumIEEE([]byte(fields)))
+}
+
+func checkRecord(t assert.TestingT, record string) {
+	assert.Equal(t, formatRecord(record[:max(strings.LastIndexByte(record, ' '), 0)]), record)
+}
+
+// checkVersions fails unless each version of the report and its copies is one record, and each of the ledger consists
+// of the first records of ledger.
+func (f *fixture) checkVersions(ledger string) {
+	versionsByKey, err := f.bucket.ListVersions(f.Context())
+	require.NoError(f, err)
+	require.NotEmpty(f, versionsByKey["ledger"])
+	for key, versions := range versionsByKey {
+		if key != "ledger" && !strings.HasPrefix(key, "report") {
+			continue
+		}
+		for _, version := range versions {
+			require.False(f, version.IsDeleteMarker, key)
+			body, err := f.bucket.GetObject(f.Context(), key, version.ID)
+			require.NoError(f, err)
+			if key != "ledger" {
+				checkRecord(f, string(body))
+			} else if len(body) > 0 {
+				assert.True(f, strings.HasPrefix(ledger, string(body)) && body[len(body)-1] == '\n', version.ID)
+			}
+		}
+	}
+}
+
+// startObjectClient reads key, which must have one record, and at times replaces it.
+func (f *fixture) startObjectClient(key string, generator *rand.Rand) (stop func()) {
+	const readsPerWrite = 20
 	ctx, cancel := context.WithCancel(f.Context())
-	var reader sync.WaitGroup
-	reader.Go(func() {
+	var client sync.WaitGroup
+	client.Go(func() {
 		for clock.Sleep(ctx, pollInterval) == nil {
 			body, err := f.bucket.GetObject(ctx, key, "")
 			if err != nil { // The first export can be outstanding.
 				continue
 			}
-			record := string(body)
-			fields := record[:max(strings.LastIndexByte(record, ' '), 0)]
-			assert.Equal(f, fmt.Sprintf("%s %08x\n", fields, crc32.ChecksumIEEE([]byte(fields))), record)
+			checkRecord(f, string(body))
+			if generator.IntN(readsPerWrite) == 0 {
+				record := formatRecord("object 0 " + strings.Repeat("x", generator.IntN(6000)))
+				_, err = f.bucket.PutObject(context.WithoutCancel(ctx), key, []byte(record))
+				assert.NoError(f, err)
+			}
 		}
 	})
 	stop = func() {
 		cancel()
-		reader.Wait()
+		client.Wait()
 	}
 	f.Cleanup(stop)
 	return stop

@@ -100,3 +100,51 @@ func TestReadWriteRewriteOfAnEmptyFileIsPublishedWhole(t *testing.T) {
 		f.requireContent(name, "half and rest")
 	}
 }
+
+// SQLite takes one lock for all connections of a process, so that lock must refresh each of their descriptors.
+func TestReadOnlyConnectionsOfOneProcessFollowOneLock(t *testing.T) {
+	f := newFixture(t)
+	update := func(statement string) {
+		f.runLocalSource("import sqlite3", fmt.Sprintf(`
+		sqlite3.connect("claims.db", isolation_level=None).execute(%q)`, statement))
+	}
+	update("create table counter as select 1 as value")
+	h := f.mountHost(0)
+	h.runSource(`
+		import sqlite3
+		first, second = (sqlite3.connect("file:claims.db?mode=ro", uri=True, isolation_level=None) for _ in range(2))
+		def read_value(connection): return connection.execute("select value from counter").fetchall()[0][0]
+		assert_equal((read_value(first), read_value(second)), (1, 1))`)
+	update("update counter set value = 2")
+	h.runSource(`first.execute("begin"); assert_equal((read_value(first), read_value(second)), (2, 2))`)
+}
+
+func TestReadWriteRewritesOfOneHostDoNotMix(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("saved", "old")
+	f.writeFile("empty", "")
+	h := f.mountHost(1)
+	for _, name := range []string{"saved", "empty", "new"} {
+		h.runSource(fmt.Sprintf(`
+		first, second = (os.open(%q, os.O_RDWR | os.O_CREAT | os.O_TRUNC) for _ in range(2))
+		os.write(first, b"aaaaaaaa")
+		os.write(second, b"bbbb")
+		os.close(first)
+		get_errno(os.close, second)`, name))
+		f.requireContent(name, "aaaaaaaa")
+	}
+	require.Len(t, f.listConflictCopies(), 3)
+}
+
+func TestLoggerContinuesDuringTheUnlockedEditOfAnotherUser(t *testing.T) {
+	f, h := newLogFixture(t)
+	editor := h.startProcess()
+	editor.runSource(defineOpens + `
+		set_user(1000)
+		editor = os.open("log", os.O_RDWR)
+		os.pread(editor, 1, 0)
+		write_synced(editor, b"N")`)
+	h.runSource(`write_synced(log, b"b,")`)
+	editor.runSource(`os.close(editor)`)
+	f.requireContent("log", "Nld,a,b,")
+}

@@ -58,7 +58,7 @@ var stressSteps = map[string]string{
 				git -c user.name=a -c user.email=a@example.com -c maintenance.auto=false commit --quiet -m {step}
 				git fsck --strict""")`,
 	"exerciser": `
-			Exerciser(own_name, seed + step).run_operations(200)`,
+			Exerciser(own_name, seed + step).run_operations(200).close_file()`,
 	"fsx": `
 			run_shell(f"/tmp/{os.path.basename(os.getcwd())}-fsx -q -P /tmp -S {seed + step} -N 500 {own_name}")`,
 }

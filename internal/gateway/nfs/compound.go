@@ -42,6 +42,8 @@ type compound struct {
 	// callID and operations, which follow the SEQUENCE, identify the request: see retransmission.go.
 	callID     uint64
 	operations []byte
+	// restartsTakeover replaces the results like a supersession, so that the host reclaims its state again.
+	restartsTakeover bool
 	// ownReplacement is that which this request finishes, or nil.
 	ownReplacement *replacement
 
@@ -81,7 +83,7 @@ func (c *compound) run() rpcv2.AcceptStat {
 			return rpcv2.SUCCESS
 		}
 	}
-	if c.slot != nil && c.client.isSuperseded() {
+	if c.slot != nil && (c.restartsTakeover || c.client.isSuperseded()) {
 		result = c.refuseSupersededSession(countOffset + 4)
 	}
 	c.reply.SetUint32(start, uint32(result))

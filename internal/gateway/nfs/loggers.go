@@ -26,7 +26,7 @@ type formerEnd struct {
 
 // mayHaveLogger requires the mutex of the openFile, as does all of this file.
 func (v *view) mayHaveLogger() bool {
-	return v.usage.hasLogger || v.getMode() == writeMode && v.countWriters() > 1
+	return v.usage.hasLogger || v.usage.hasWriteOnlyOpen && v.countWriters() > 1
 }
 
 // countWriters includes the descriptors whose close Linux has not reported.
@@ -47,7 +47,7 @@ func (c *compound) recordAppend(v *view, open *openState) {
 
 // isLockedEditOfLog reports whether an overwrite by editor leaves v a log.
 func (c *client) isLockedEditOfLog(v *view, editor *openState) bool {
-	return v.usage.hasLogger && !v.usage.hasOverwritten && editor != nil &&
+	return v.mayHaveLogger() && !v.usage.hasOverwritten && editor != nil &&
 		(v.hasExclusiveLock() || c.hasLockOf(editor.uid))
 }
 

@@ -35,6 +35,7 @@ func (c *compound) completeReclaim(isForOneFileSystem bool) error {
 	if isForOneFileSystem {
 		return c.current.checkPresence()
 	}
+	c.session.hasCompletedReclaim.Store(true)
 	t := c.client.takeover.Swap(nil)
 	if t == nil {
 		return statusError(nfsv4.NFS4ERR_COMPLETE_ALREADY)
@@ -56,6 +57,8 @@ func (c *openCall) reclaimOpen() (err error) {
 		return checkRegularKind(handle.kind)
 	}
 	if t == nil {
+		// Another gateway has told the host that its state is gone, and the host has come back before its takeover there.
+		c.restartsTakeover = !c.session.hasCompletedReclaim.Load()
 		return errNoGrace
 	}
 	c.creation, c.isReclaim = nil, true
@@ -84,7 +87,8 @@ func (c *openCall) reclaimOpen() (err error) {
 		return errStale
 	}
 	v := &view{handle: handle}
-	v.usage.isReclaimed = true
+	// The earlier gateway can have refused an O_TRUNC, whose last attempt must not be refused again.
+	v.usage.isReclaimed, v.usage.hasRefusedTruncation = true, true
 	v.restoreLag(t.storedViews[handle])
 	err = c.continueView(t, v)
 	if isTimeout(err) {

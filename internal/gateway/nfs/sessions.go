@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 	"github.com/cespare/xxhash/v2"
@@ -39,6 +40,8 @@ type protocolSession struct {
 	eventCount    uint64
 
 	backchannel backchannel
+	// hasCompletedReclaim means that the host has sent RECLAIM_COMPLETE in this session.
+	hasCompletedReclaim atomic.Bool
 }
 
 // slot has the last request that a client has sent under one slot id.

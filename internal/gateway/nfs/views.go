@@ -85,8 +85,8 @@ type usage struct {
 	// commit of written bytes has followed the last write-only open: see acceptsChild.
 	exclusiveCreator    *openState
 	hasUncommittedChild bool
-	// hasLogger means that a writer has appended without a lock: see loggers.go.
-	hasLogger bool
+	// hasLogger means that a writer has appended without a lock: see loggers.go. hasWriteOnlyOpen outlasts its close.
+	hasLogger, hasWriteOnlyOpen bool
 	// lacksCreate means that the first open is known to have no O_CREAT, as that of cp.
 	lacksCreate bool
 	// hasRefusedTruncation keeps the repetition of an open with O_TRUNC, but without O_CREAT, out of the view.
@@ -130,7 +130,7 @@ func (v *view) accepts(call *openCall, truncates bool, newest *model.Stat) bool 
 		hasOtherUser := slices.ContainsFunc(v.opens, func(open *openState) bool { return open.uid != call.user.uid })
 		return isNeverSaved ||
 			!hasOtherUser && !v.getMode().hasWrite() && !v.file.GetStatus().IsDirty && stat.Revision >= newest.Revision
-	case mode == readWriteMode && v.getMode() == readWriteMode:
+	case mode == readWriteMode && v.getMode() == readWriteMode && (!truncates || !v.isUnlockedRewrite()):
 		return true // SQLite needs the connections of a process to share their cache and their locks.
 	case isNeverSaved && v.acceptsChild(call):
 		return true
@@ -141,7 +141,7 @@ func (v *view) accepts(call *openCall, truncates bool, newest *model.Stat) bool 
 	case isNeverSaved:
 		return true
 	case v.isEditing():
-		return mode == writeMode && v.isLog() && v.usage.hasLogger && !v.draft.hasTruncation
+		return mode == writeMode && v.isLog() && v.mayHaveLogger() && !v.draft.hasTruncation
 	case v.usage.mayBeRewrite:
 		return false
 	}
@@ -149,6 +149,11 @@ func (v *view) accepts(call *openCall, truncates bool, newest *model.Stat) bool 
 	// A gateway of cluster version 4 could not continue the appends of separate views.
 	mayBeAppenders := !call.lacksCreate() && !v.usage.lacksCreate || version.GetActive() < 5
 	return v.isLog() || mode == writeMode && v.getMode() == writeMode && mayBeAppenders
+}
+
+// isUnlockedRewrite reports whether an open has truncated v, so that a second O_TRUNC would begin to mix with it.
+func (v *view) isUnlockedRewrite() bool {
+	return (v.draft.isOpenRewrite && v.isEditing() || v.usage.mayBeRewrite && !v.usage.lacksCreate) && !v.hasLock()
 }
 
 // acceptsChild reports whether call is the only writer to which the creator of a temporary file, who reads the result

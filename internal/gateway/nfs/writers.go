@@ -21,6 +21,7 @@ func (o *openState) recordWriter(call *openCall) {
 		return
 	}
 	w := &o.writers
+	o.view.usage.hasWriteOnlyOpen = o.view.usage.hasWriteOnlyOpen || call.mode == writeMode
 	w.count, o.view.draft.hasUnmatchedResize = w.count+1, false
 	w.isCloseHidden, w.mayTruncate = o.getStrongestMode() >= call.mode, call.mode == readWriteMode || call.isReopen
 	if call.isExclusive {

@@ -21,6 +21,8 @@ type Link struct {
 	onMarker func()
 	// onDroppedReply runs under mutex instead of the delivery of a reply, unless it is nil.
 	onDroppedReply func()
+	// recording, if not nil, gets the bytes from the host.
+	recording *bytes.Buffer
 }
 
 func newLink(target string) (*Link, error) {
@@ -82,6 +84,24 @@ func (l *Link) PauseAt(marker []byte) (isPaused <-chan struct{}) {
 	return paused
 }
 
+// StartRecording closes the connections, so that the recording starts with a request. stop returns the bytes that the
+// host has sent since.
+func (l *Link) StartRecording() (stop func() []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for socket := range l.sockets {
+		socket.Close()
+	}
+	l.recording = &bytes.Buffer{}
+	return func() []byte {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		recorded := l.recording.Bytes()
+		l.recording = nil
+		return recorded
+	}
+}
+
 // SetTarget closes the connections, and leads the next ones to target. With "" they lead nowhere.
 func (l *Link) SetTarget(target string) {
 	l.mutex.Lock()
@@ -132,6 +152,9 @@ func (w pausedWriter) Write(data []byte) (int, error) {
 	if !w.isReply && w.link.marker != nil && bytes.Contains(data, w.link.marker) {
 		w.link.marker = nil
 		w.link.onMarker()
+	}
+	if !w.isReply && w.link.recording != nil {
+		w.link.recording.Write(data)
 	}
 	resumed, isDropped := w.link.resumed, w.isReply && w.link.onDroppedReply != nil
 	if isDropped {
