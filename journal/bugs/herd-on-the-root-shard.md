@@ -29,4 +29,6 @@ A host applies it where the last lookup in the parent found a directory. A name 
 
 A second concurrent lookup of an uncached name can wait one more round trip. Caches that survive a leader change would remove the lookups altogether, and are still not built.
 
+At 1x, the slowest action after a kill of that shard's leader fell from 7.2 to 3.3 s, in one run each. 4x has not run again.
+
 Tests: `TestLookupsOfOneNameWaitForTheRequestInFlight` (200 requests without the fix), `TestLookupsOfADirectoryThatAResetHasDroppedShareOneCall`, `TestNameIsReportedAgainOnlyAfterItsUnansweredReport`.

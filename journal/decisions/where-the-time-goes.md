@@ -24,7 +24,7 @@ that its host has not used. A run of one or two minutes has 1.6 lookups for each
 
 ## All runs
 
-The faults are a gateway's power loss for 10 s, at about 20 s, and the partition of another for 30 s, at about 60 s. Latencies are p50; p99 in ms. Only D1 had a violation.
+The faults are a gateway's power loss for 10 s, at about 20 s, and the partition of another for 30 s, at about 60 s. Latencies are p50; p99 in ms. Only D1 and G1 had violations. In H the leader of the root's shard is killed for 10 s at 30 s, and paused for 10 s at 80 s.
 
 | Run | Code | Load, sets, length | Steal of the worst gateway; host | Floor | `stat` | Save | Slowest action, s | Failed |
 |---|---|---|---|---|---|---|---|---|
@@ -43,6 +43,9 @@ The faults are a gateway's power loss for 10 s, at about 20 s, and the partition
 | E2 | 1792f415 | 1x, 32, 130 s, faults | 35; 70% | 7.3; 81 | 18; 30,147 | 35; 2,753 | 35 | 29,196 |
 | F1 | 29a6baf0; E with its two worst hosts replaced | the same | 42; 50% | 10; 68 | 27; 3,064 | 52; 465 | 16 | 0 |
 | F2 | c57fb860 | the same | 29; 58% | 6.5; 63 | 21; 4,047 | 33; 586 | 18 | 0 |
+| G1 | 0d16a283 | 4x, 128, 120 s | 61; 70% | | | | | Not counted |
+| H1 | 5b7c9404 | 1x, 32, 120 s, faults | 40; 53% | 7.6; 48 | 18; 330 | 36; 207 | 6.3 | 0 |
+| H2 | 0d16a283 | the same | 30; 47% | 6.8; 39 | 16; 1,057 | 31; 205 | 7.2 | 0 |
 
 In E1 and E2 the host with 70% steal could not make its own calls. A run of c57fb860 that began on those machines was abandoned.
 
@@ -95,6 +98,27 @@ late probes in A1 were such, so it was dropped. A2 is better than A1 because no 
 
 **The new check of a created name** costs more than the changes above gain at the median. A whole create took 213 ms in F1 and 101 in F2, where a HEAD took 54 ms. e618bb43 has since overlapped more of it, and was not measured here.
 
+## With one request for each popular name
+
+H1 has [the fix of the herd](../bugs/herd-on-the-root-shard.md) and H2 does not. They ran in this order on the same machines, once each. Half, 90% and the last of the hosts finished each phase after these seconds:
+
+| Phase | Limit | Before (H2) | After (H1) |
+|---|---|---|---|
+| Preparation | Not counted | 11.3, 11.4, 11.4 | 12.1, 12.3, 12.3 |
+| Load | 120 | 120.2, 120.2, 120.3 | 120.4, 120.5, 120.6 |
+| Final comparison of 1.9 million items | Not counted | 53, 54, 55 | 48, 50, 54 |
+
+| The slowest action, in seconds, by its start | Aim | Before (H2) | After (H1) |
+|---|---|---|---|
+| The first 10 s | 1 | 2.3 | 5.3 |
+| The kill, and the 10 s until the restart | 3 | 7.2 | 3.3 |
+| The 10 s after the restart | 3 | 3.5 | 3.1 |
+| The pause | 3 | 2.8 | 2.1 |
+| The 30 s after it | 3 | 2.6 | 6.3 |
+
+After the kill, hosts' calls waited for admission for 2,411 s a second before the fix and 20 after it. That is the only clear gain. The first seconds and the return of the paused gateway were worse, with 570 and 466 s of such waits a second, and were not traced.
+The median gateway computed for 49 to 63% of the time in both runs, and lost 2 to 11% to steal. The log writers were in a sync for 40 to 60% of it. Hosts computed for about 45% and store nodes for 40%.
+
 ## Four sets
 
 Each of the 4 most popular documents gets 52 locked edits a second, which leaves 19 ms for a cycle. One of them queued in A3, and all in B5. The slowest completed 43 to 49 a second. The trace of E1, as means on its 12 hosts with the fastest cycles:
@@ -128,11 +152,22 @@ One run of 29a6baf0 at 0.7x for 280 s on the machines of F, without Amazon's req
 - Each leader change made every gateway scan its whole directory cache, once for each lookup in flight.
 - The events of that one shard were late, and that made lookups on all shards check the bucket. HEADs rose to 130,000 a second and listings to 70,000, and the store's latency doubled.
 
-All three were changed afterwards (2e23b193, eda8a3a6), and **4x has not run again**. The final comparison covered 7.7 million items. It reported 21 violations on one host, and the 10 that it logged are `EIO` from opens in the intake directory,
+All three were changed afterwards (2e23b193, eda8a3a6). The final comparison of D1 covered 7.7 million items. It reported 21 violations on one host, and the 10 that it logged are `EIO` from opens in the intake directory,
 whose shard the comparison itself overloaded. The content of those files is unknown. Nothing else was wrong or missing.
+
+**G1, with those changes, collapsed within 10 s,** for a fourth cause: [a herd on the root's shard](../bugs/herd-on-the-root-shard.md). **4x has not run since that fix.** Exports and imports were 95 s late after 100 s, and the rest followed as in D1.
+The final comparison had not ended when the run was stopped after 400 s, so G1 has no latencies or totals, and **it does not show that every save is whole**. The hosts logged their first violations only:
+
+| Logged | Count |
+|---|---|
+| `EIO` from an open or a listing, 716 of them in the intake directory, whose shard the comparison overloads | 745 |
+| A save that the bucket lacked after 60 s | 11 |
+| A directory with one more name in the bucket than on the mount, 4 minutes after the load | 1 |
+
+None was a mixed or older read. A second read of files that had given `EIO` returned 19 of them within 2.3 s on five hosts, and timed out on the other three. Their bytes were not compared.
 
 ## What stands in the way
 
 - **1 s without a fault, and 3 s with one:** A2 came closest, with 1.2 s, and single faults in B were within 3 s. Gateways and hosts stall for that long under steal, and a host's backlog then outlasts the stall. The floor's own maximum was 0.1 to 2.3 s in runs without a fault.
-- **A gain in the p99** is not shown. No pair of runs had equal machines. It needs dedicated cores, or many more runs.
+- **A gain in the p99** is not shown. H1 and H2 are one pair, and steal alone moves the p99 as much. It needs dedicated cores, or many more runs.
 - **4x:** one shard has the intake directory, and striping it was not built.
