@@ -113,6 +113,7 @@ func runServices(
 	adminServer.Ownership = ownership.NewWatcher(ownership.Config{
 		Bucket: client, AwaitClusterID: node.AwaitClusterID, CheckRemoval: recoveryServer.CheckRemoval,
 		Address: node.Address(), LeaseDuration: config.LeaseDuration, KeepDrafts: adminServer.KeepDrafts,
+		Peers: admin.OwnershipPeers{Node: node}, DataDirectory: node.DataDirectory(),
 		HasGrown: func() bool { return len(node.Router().Topology().Members) > 1 },
 	})
 	adminServer.Register()

@@ -39,4 +39,4 @@ and it would protect nothing: the holder can neither save nor pass the lock on. 
 
 ## Not covered
 
-A copy of a cluster's disks has the same id. Gateways of earlier releases ignore the record.
+[A lineage](../bugs/copied-disks-served-beside-the-originals.md) tells a copy of a cluster's disks from the original. Gateways of earlier releases ignore the record.

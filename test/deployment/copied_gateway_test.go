@@ -1,7 +1,6 @@
 package deployment
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,11 +8,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
-func TestKnownBugCopyOfAllDisksServesBesideTheOriginal(t *testing.T) {
+func TestCopyOfAllDisksServesOnlyWithoutTheOriginal(t *testing.T) {
 	s, gateway := newSite(t)
 	original, duplicate := s.operator, s.newMachine()
 	s.waitUntilHealthy()
@@ -25,12 +22,26 @@ func TestKnownBugCopyOfAllDisksServesBesideTheOriginal(t *testing.T) {
 	replacer := strings.NewReplacer(original.directory, duplicate.directory, original.address, duplicate.address)
 	require.NoError(t, os.WriteFile(configPath, []byte(replacer.Replace(string(config))), 0o600))
 
-	duplicate.startDaemon("gateway")
-	original.startDaemon("gateway")
-	isServing := func(m *machine) bool {
+	hasStatus := func(m *machine, text string) bool {
 		output, _ := m.runCommand("", "status")
-		return strings.Contains(output, "Hosts can read, save and lock files") && strings.Contains(output, m.address)
+		return strings.Contains(output, text) && strings.Contains(output, m.address)
 	}
-	s.waitUntil(func() bool { return isServing(original) && isServing(duplicate) })
-	devclustertest.ExpectViolation(t, "copied disks", errors.New("both gateways serve the prefix"))
+	const servingText = "Hosts can read, save and lock files"
+	const refusalText = "serve the prefix as the same cluster"
+	gateway = original.startDaemon("gateway")
+	s.waitUntil(func() bool { return hasStatus(original, servingText) })
+	copiedGateway := duplicate.startDaemon("gateway")
+	s.waitUntil(func() bool {
+		require.False(t, hasStatus(duplicate, servingText))
+		return hasStatus(duplicate, refusalText)
+	})
+	s.waitUntil(func() bool { return hasStatus(original, servingText) })
+
+	// The copy is also how a machine moves, or returns from a reboot.
+	gateway.terminate(syscall.SIGTERM)
+	copiedGateway.terminate(syscall.SIGTERM)
+	duplicate.startDaemon("gateway")
+	s.waitUntil(func() bool { return hasStatus(duplicate, servingText) })
+	original.startDaemon("gateway")
+	s.waitUntil(func() bool { return hasStatus(original, refusalText) })
 }

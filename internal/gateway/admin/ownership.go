@@ -97,6 +97,9 @@ func assessOwnership(replies []membership.Reply[nodeStatus]) (serving Answer, ac
 		case bucket.OwnershipOutdated:
 			return Answer{"no", "The disk of the gateway is from before other gateways joined."},
 				"Empty its data and TLS directories and join again. If the others are gone for good, create a new cluster."
+		case bucket.OwnershipDuplicated:
+			return Answer{"no", "Gateways that these cannot reach serve the prefix as the same cluster."},
+				"One of the two runs on copies of the other's disks. Stop the copies, and then restart the originals."
 		case bucket.OwnershipLost:
 			return Answer{"no", "The prefix was transferred to another cluster."},
 				"Stop this cluster once its export backlog is 0 and it lists no unpublished file. " +

@@ -1,7 +1,7 @@
 package admin
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple ownershipRequest Owner ownershipReply
+//msgp:vartuple lineageRequest ownershipRequest Owner ownershipReply
 
 // ownershipRequest asks for the ownership record, after a transfer to this cluster if IsTransfer is set.
 type ownershipRequest struct {
@@ -19,3 +19,5 @@ type Owner struct {
 }
 
 type ownershipReply struct{ Owners []Owner }
+
+type lineageRequest struct{ Token string }

@@ -83,6 +83,7 @@ func (s *Server) Register() {
 	rpc.Handle(mux, loadMethod, readerRoles, s.serveLoad)
 	rpc.Handle(mux, stuckWorkMethod, AllowedRoles, s.serveStuckWork)
 	rpc.Handle(mux, ownershipMethod, AllowedRoles, s.serveOwnership)
+	rpc.Handle(mux, lineageMethod, pki.RoleNode, s.serveLineage)
 	rpc.Handle(mux, uploadWaitMethod, AllowedRoles, s.serveUploadWait)
 	s.Node.AllowViewers(namespace.ListLocks.ID, namespace.ListConflicts.ID, namespace.GetDirectory.ID)
 	s.registerUserReports()

@@ -24,6 +24,8 @@ const (
 	OwnershipLost
 	// OwnershipOutdated means that the gateway has a disk from before its cluster had other members.
 	OwnershipOutdated
+	// OwnershipDuplicated means that another quorum with the id of this cluster serves the prefix.
+	OwnershipDuplicated
 )
 
 // Ownership is the result of the last successful read of the ownership record.

@@ -44,6 +44,10 @@ type claim struct {
 	WaitPrefix  string `json:"wait_prefix,omitempty"`
 	// HasGrown means that a second gateway has joined. An earlier disk of the first one would be a majority by itself.
 	HasGrown bool `json:"has_grown,omitempty"`
+	// Lineage is the token of the gateways that may serve, and Challenge is random while one without it waits. Both are
+	// empty before cluster version 5. See lineage.go.
+	Lineage   string `json:"lineage,omitempty"`
+	Challenge string `json:"challenge,omitempty"`
 }
 
 func decodeRecord(body []byte) (*record, error) {

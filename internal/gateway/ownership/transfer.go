@@ -80,6 +80,7 @@ func (w *Watcher) tryTransfer(ctx context.Context, own claim, skipsWait bool) (i
 		return true, nil
 	}
 	if held == nil {
+		own.Lineage = w.proposeLineage()
 		err = next.addClaim(own)
 	}
 	if err != nil {

@@ -1,7 +1,9 @@
 package ownership
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +16,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 const (
@@ -36,6 +39,9 @@ type Config struct {
 	CheckRemoval func(context.Context) error
 	// HasGrown reports whether this gateway knows of another member, present or removed.
 	HasGrown func() bool
+	// Peers and DataDirectory can each supply the lineage of the cluster.
+	Peers         Peers
+	DataDirectory string
 	// KeepDrafts runs after each check of a former owner.
 	KeepDrafts func(context.Context) error
 	// Address is that of the gateway, and LeaseDuration that of its hosts.
@@ -51,7 +57,9 @@ type Watcher struct {
 
 	mutex sync.Mutex
 	// latest is the result of the read that began last among those that have succeeded.
-	latest *storedRecord
+	latest     *storedRecord
+	latestTime time.Duration
+	lineage    lineageState
 	// waitStart is when this process first read a claim of its cluster that has WaitSeconds, or 0.
 	waitStart time.Duration
 	// lastFailure is the error of the last check, or nil.
@@ -61,7 +69,8 @@ type Watcher struct {
 // NewWatcher makes config.Bucket refuse writes until Run has found that the cluster owns its prefix.
 func NewWatcher(config Config) *Watcher {
 	config.Bucket.SetOwnership(bucket.Ownership{})
-	return &Watcher{config: config, root: config.Bucket.NewRootClient()}
+	lineage := lineageState{proposed: rand.Text(), adopted: readLineageFile(config.DataDirectory)}
+	return &Watcher{config: config, root: config.Bucket.NewRootClient(), lineage: lineage}
 }
 
 // Run checks the record until ctx ends, or returns shard.ErrRemoved. Checks overlap, so that one slow request stops
@@ -122,11 +131,17 @@ func (w *Watcher) checkRecord(ctx context.Context, own claim) error {
 	if w.isFormerOwner(stored, own) {
 		return w.config.KeepDrafts(ctx)
 	}
-	next, err := w.planUpdate(stored, own)
+	hasQuorum := w.checkQuorum(ctx, stored.findClaim(own.Cluster))
+	next, err := w.planUpdate(stored, own, hasQuorum)
 	if err != nil || next == nil {
 		return err
 	}
 	err = replaceRecord(ctx, w.root, stored, next)
+	if err == nil { // The owner can remove a challenge before the next read.
+		w.mutex.Lock()
+		w.lineage.observeChallenge(next.findClaim(own.Cluster), next.Revision, hasQuorum, clock.Now())
+		w.mutex.Unlock()
+	}
 	if err != nil && !status.Is(err, status.Stale) {
 		return err
 	}
@@ -144,6 +159,7 @@ func (w *Watcher) refreshRecord(ctx context.Context, own claim) (*storedRecord, 
 	if err != nil {
 		return nil, err
 	}
+	w.adoptLineage(ctx, stored.findClaim(own.Cluster))
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	previous := w.config.Bucket.GetOwnership()
@@ -151,11 +167,14 @@ func (w *Watcher) refreshRecord(ctx context.Context, own claim) (*storedRecord, 
 	if previous.State == bucket.OwnershipLost {
 		previous.ReadTime, w.latest = max(previous.ReadTime, readTime), stored
 		w.config.Bucket.SetOwnership(previous)
-	} else if readTime > previous.ReadTime {
+	} else if readTime > w.latestTime {
 		ownership := w.assessRecord(stored, own)
-		ownership.ReadTime, w.latest = readTime, stored
+		ownership.ReadTime, w.latest, w.latestTime = readTime, stored, readTime
 		if len(stored.FormerClusters) > 0 {
 			ownership.FormerWriteBound = stored.writeTime.Add(bucket.MaxContactAge + bucket.WriteLifetime)
+		}
+		if ownership.Refusal == nil && w.isContested(stored.findClaim(own.Cluster)) && w.config.Bucket.IsOwner() {
+			return stored, nil // The previous read lasts while a peer answers or the challenge is removed.
 		}
 		w.config.Bucket.SetOwnership(ownership)
 		logStateChange(previous, ownership)
@@ -188,8 +207,11 @@ func (w *Watcher) assessRecord(stored *storedRecord, own claim) bucket.Ownership
 			RefusalText, other.Cluster, other.Gateway, other.Prefix)
 	case w.isOutdated(held):
 		return refuse(bucket.OwnershipOutdated, "%s", outdatedText)
-	case held == nil || held.LeaseSeconds < own.LeaseSeconds:
-		return bucket.Ownership{} // planUpdate writes the claim, or the lease that a successor must wait out.
+	case held != nil && held.Lineage != "" && held.Lineage == w.lineage.rivalLineage:
+		return refuse(bucket.OwnershipDuplicated, "%s", copyText)
+	case held == nil || held.LeaseSeconds < own.LeaseSeconds || w.isContested(held):
+		// planUpdate writes the claim, the lease that a successor must wait out, or the next step of a challenge.
+		return bucket.Ownership{}
 	case held.WaitSeconds > 0 && w.waitStart == 0:
 		w.waitStart = clock.Now()
 	}
@@ -199,6 +221,11 @@ func (w *Watcher) assessRecord(stored *storedRecord, own claim) bucket.Ownership
 			"which serves in %d s", own.Prefix, roundUpToSeconds(remaining))
 	}
 	return bucket.Ownership{State: bucket.OwnershipHeld}
+}
+
+// isContested reports whether held, which may be nil, has a challenge or another lineage. It requires w.mutex.
+func (w *Watcher) isContested(held *claim) bool {
+	return held != nil && (held.Challenge != "" || !w.lineage.hasToken(held.Lineage))
 }
 
 const outdatedText = "the disk of this gateway is from before other gateways joined its cluster: empty its data " +
@@ -222,7 +249,7 @@ func (w *Watcher) getRemainingWait(held *claim) time.Duration {
 }
 
 // planUpdate returns the record that this cluster must write over stored, or nil.
-func (w *Watcher) planUpdate(stored *storedRecord, own claim) (*record, error) {
+func (w *Watcher) planUpdate(stored *storedRecord, own claim, hasQuorum bool) (*record, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	next := stored.clone()
@@ -231,9 +258,15 @@ func (w *Watcher) planUpdate(stored *storedRecord, own claim) (*record, error) {
 		if w.isFormerOwner(stored, own) || stored.findOverlap(own.Prefix) != nil {
 			return nil, nil
 		}
+		own.Lineage = w.proposeLineage()
 		return next, next.addClaim(own)
 	}
 	previous := *held
+	if stored.Revision >= w.latest.Revision && !w.isOutdated(held) {
+		w.lineage.observeChallenge(held, stored.Revision, hasQuorum, clock.Now())
+		w.lineage.updateClaim(held, hasQuorum, clock.Now())
+	}
+	held.Lineage = cmp.Or(held.Lineage, w.proposeLineage())
 	held.HasGrown = held.HasGrown || w.config.HasGrown()
 	held.LeaseSeconds = max(held.LeaseSeconds, own.LeaseSeconds)
 	if w.getRemainingWait(held) <= 0 { // A gateway that starts later then need not wait again.
@@ -243,6 +276,14 @@ func (w *Watcher) planUpdate(stored *storedRecord, own claim) (*record, error) {
 		return nil, nil
 	}
 	return next, nil
+}
+
+// proposeLineage returns the Lineage of a claim that has none yet.
+func (w *Watcher) proposeLineage() string {
+	if version.GetActive() < 5 {
+		return ""
+	}
+	return w.lineage.proposed
 }
 
 func (w *Watcher) isFormerOwner(stored *storedRecord, own claim) bool {
@@ -268,6 +309,8 @@ func (w *Watcher) CheckHealth() error {
 		return ownership.Refusal
 	case w.lastFailure != nil && !bucket.IsTransient(w.lastFailure) && !w.config.Bucket.IsOwner():
 		return fmt.Errorf("the gateway must read and write %q at the root of the bucket: %w", RecordKey, w.lastFailure)
+	case w.lineage.challenge != nil:
+		return fmt.Errorf("this gateway waits %v for proof that no copy of its cluster serves the prefix", challengeTimeout)
 	case ownership.State == bucket.OwnershipUnknown:
 		return fmt.Errorf("the ownership record %q has not been checked yet", RecordKey)
 	}

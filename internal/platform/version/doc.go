@@ -50,6 +50,8 @@
 //     padding.
 //   - ballast has 4 MiB of zeros, whose space permits about 15 starts on a full disk.
 //   - capabilities.json has the result of the last probe of the bucket. An invalid one is ignored.
+//   - lineage has a boot id, the directory's device and inode, and a token of the ownership record. It is ignored in
+//     another directory and after a reboot.
 //
 // Requests and rows are MessagePack tuples. The first byte of a row's key selects the package that owns it:
 //
