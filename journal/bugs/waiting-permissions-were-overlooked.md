@@ -16,7 +16,7 @@ Sending an old mount the intersection of both sets, which needs a change to ever
 
 **Cost:** one request when an overwrite with a waiting change is given up. The kept id pins its entry until the next rewrite. `status` reads each provisional entry.
 
-**Limits:** a cluster that is lost during the wait, or transferred without a `drain`, loses the change. Beside a mount of version 4, a foreign widening exposes the overwritten bytes, as in that version.
+**Limits:** [the export now states the change](waiting-chown-lost-with-the-cluster.md), which replaces the third row. Beside a mount of version 4, a foreign widening exposes the overwritten bytes, as in that version.
 
 **Tests:** `TestRecoveryAppliesAChownThatWaitsForAnOverwrite`, `TestWithdrawnOverwriteKeepsNoChangeWaiting`, `TestChownOfAnotherProgramAppliesOnceABareTruncationIsKilled`,
-`TestWideningDoesNotWaitForAnUnmountedHost`, `TestSyncNamesAChownThatWaitsForAnOverwrite`, `TestResolutionKeepsAChownThatWaitsForAnOverwrite`. The case of the old mount needs the previous binary, and was run only by the tester's script.
+`TestWideningDoesNotWaitForAnUnmountedHost`, `TestResolutionKeepsAChownThatWaitsForAnOverwrite`. The case of the old mount needs the previous binary, and was run only by the tester's script.

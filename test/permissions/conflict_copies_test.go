@@ -106,11 +106,7 @@ func TestConflictCopyHasThePermissionsThatAnotherHostHasSet(t *testing.T) {
 			f.RunTool("sync", f.Directory)
 			writer := f.Hosts[0].StartWrite("doc", os.O_WRONLY, "private")
 			f.Hosts[1].RunScript(variant.script)
-			report, err := f.TryTool("sync", f.Directory)
-			if err != nil { // A new owner or group waits for the writer, unless the gateway has yet to learn of that.
-				require.Regexp(t, "^ch(own|grp) [0-9]+ doc$", variant.script, report)
-				require.Contains(t, report, "a change of permissions")
-			}
+			f.RunTool("sync", f.Directory)
 			if variant.changeObject != nil {
 				variant.changeObject(f)
 				f.RunTool("sync", f.Directory)

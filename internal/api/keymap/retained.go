@@ -22,6 +22,10 @@ const (
 	ConflictCauseMetadataName = "duplexfs-conflict-cause"
 )
 
+// PendingOwnerMetadataName is an item of user metadata of a version whose recorded owner may not read it: the chown
+// was waiting for a save that replaces those bytes.
+const PendingOwnerMetadataName = "duplexfs-pending-owner"
+
 const (
 	// ConflictInfix follows the stem in the name of a conflict copy or a retained copy.
 	ConflictInfix = ".conflict-"

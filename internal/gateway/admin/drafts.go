@@ -133,8 +133,7 @@ func newUnpublishedError(files []UnpublishedFile) error {
 	for _, file := range files[:min(len(files), maxUnpublishedFileCount)] {
 		names = append(names, fmt.Sprintf("%q on %s", file.Path, QuoteText(file.Host)))
 	}
-	return fmt.Errorf(
-		"the bucket lacks durable writes or a change of permissions until their writers close or unlock these files: %s",
+	return fmt.Errorf("the bucket lacks durable writes until their writers close or unlock these files: %s",
 		strings.Join(names, ", "))
 }
 

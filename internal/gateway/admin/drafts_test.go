@@ -56,11 +56,13 @@ func TestSyncSaysThatAPathIsAbsent(t *testing.T) {
 	}
 }
 
-func TestSyncNamesAChownThatWaitsForAnOverwrite(t *testing.T) {
+func TestSyncExportsAChownThatWaitsForAnOverwrite(t *testing.T) {
 	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
 	f.RunScript(0, "echo saved >ledger")
-	finishWriter := f.StartWaitingChown("ledger", 2003)
-	f.RequireCommandError(`"ledger"`, "sync", "/")
-	require.NoError(t, finishWriter())
+	f.StartWaitingChown("ledger", 2003)
 	f.RequireCommand("sync", "/")
+	object, err := f.Bucket.Head(t.Context(), "ledger", "")
+	require.NoError(t, err)
+	require.Equal(t, "2003", object.Metadata.User["file-owner"])
+	f.RequireCommand("fsck")
 }

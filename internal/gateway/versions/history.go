@@ -114,6 +114,9 @@ func getAttributes(object *bucket.Object) model.Attributes {
 	if kind == model.KindSymlink { // It is shown as a regular file with the target as its content.
 		attributes.Mode = 0o644
 	}
+	if object.Metadata.User[keymap.PendingOwnerMetadataName] != "" {
+		attributes.UID, attributes.Mode = 0, attributes.Mode&0o700
+	}
 	attributes.Mode &= 0o777
 	return attributes
 }

@@ -337,7 +337,7 @@ func (e *Engine) sendWrite(
 
 // NewUpload describes the export of source to key, whose current version is replaced. The caller sets its condition.
 func NewUpload(key string, source *namespace.ExportSource, nonce uint64, replaced model.VersionID) *content.Upload {
-	return &content.Upload{
+	upload := &content.Upload{
 		Key: key, Snapshot: &source.Snapshot, Origin: findOrigin(source), Replaced: source.Sync.Replaced,
 		KeepAttributes: source.NeedsMetadata,
 		Fallbacks:      source.Sync.Fallbacks, EncryptionSources: source.EncryptionSources,
@@ -348,6 +348,11 @@ func NewUpload(key string, source *namespace.ExportSource, nonce uint64, replace
 			copyOriginMetadataName: formatCopyOrigin(key, source),
 		},
 	}
+	upload.UserMetadata[keymap.PendingOwnerMetadataName] = "" // The origin can have it.
+	if source.Snapshot.Stat.PendingPermissions != nil {
+		upload.UserMetadata[keymap.PendingOwnerMetadataName] = "true"
+	}
+	return upload
 }
 
 // findOrigin returns the version that has the metadata of the file itself, or nil.

@@ -59,7 +59,9 @@ func getExportSource(view *statemachine.View, query *KeyLocation) (*namespace.Ex
 	if !entry.IsVisible() || entry.Unsaved {
 		return &namespace.ExportSource{}, nil
 	}
-	return directory.MakeExportSource(entry, query.Key), nil
+	source := directory.MakeExportSource(entry, query.Key)
+	entry.StatePendingPermissions(&source.Snapshot.Stat)
+	return source, nil
 }
 
 func getExportSources(view *statemachine.View, query *KeyLocations) (*ExportSources, error) {

@@ -62,6 +62,7 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	if request.OnlyRestricts && txn.ClusterVersion >= 5 {
 		request.Attributes.Mode &= entry.Stat.Attributes.Mode
 	}
+	exported := entry.getExportedAttributes()
 	entry.updatePendingPermissions(txn, request)
 	entry.recordPermissionChange(txn, request)
 	if request.ClearsPrivileges {
@@ -82,8 +83,9 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	if entry.Stat.Inode == model.RootDirectory {
 		entry.ReportInheritanceChange(txn, previous)
 	}
-	previous.AccessTime = attributes.AccessTime
-	if previous != *attributes {
+	entry.showPendingPermissions()
+	previous.AccessTime, exported.AccessTime = attributes.AccessTime, attributes.AccessTime
+	if previous != *attributes || exported != entry.getExportedAttributes() {
 		CommitChange(txn, file.directory, entry, Author{command.Origin.Host, request.User})
 	} else { // nothing that the bucket stores has changed
 		entry.Stat.ChangeTime = txn.Time

@@ -14,6 +14,8 @@ import (
 //   - Any revision replaces the old bytes. The change applies, except where an object write states its own.
 //   - The overwrite is abandoned: it becomes a conflict copy, its host withdraws it, or its lease ends. The changes of
 //     other programs apply. Those of the writer follow its content to the copy, and only restrict the file.
+//
+// The loss of the cluster abandons every overwrite, so an export during the wait states the result of the second way.
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple PendingPermissions
@@ -30,8 +32,6 @@ type PendingPermissions struct {
 	// IsActive is false once the overwrite is abandoned, and before cluster version 5. No host then sees the change, and
 	// only a save of the writer's host applies it.
 	IsActive bool
-	// ForeignTime is when ForeignMask last ceased to be 0, in Unix nanoseconds.
-	ForeignTime int64
 }
 
 // PermissionsWithheld is the event emitted when a file does not get the Requested permissions of an abandoned
@@ -45,9 +45,26 @@ func (e *Entry) hasActivePermissions() bool {
 	return e.PendingPermissions != nil && e.PendingPermissions.IsActive
 }
 
-// hasForeignPermissions reports whether a change waits that outlasts the writer, and that no export can state yet.
+// hasForeignPermissions reports whether a change waits that outlasts the writer.
 func (e *Entry) hasForeignPermissions() bool {
 	return e.Stat.PendingPermissions != nil && e.PendingPermissions.ForeignMask != 0
+}
+
+// getExportedAttributes returns the attributes that an export of e states.
+func (e *Entry) getExportedAttributes() model.Attributes {
+	if e.hasForeignPermissions() {
+		return e.getAbandonedAttributes()
+	}
+	return e.Stat.Attributes
+}
+
+// StatePendingPermissions gives stat, which describes e to its exporter, the attributes to state. It leaves
+// stat.PendingPermissions set only if those have an owner who may not read the content yet.
+func (e *Entry) StatePendingPermissions(stat *model.Stat) {
+	stat.Attributes = e.getExportedAttributes()
+	if stat.Attributes.UID == e.Stat.Attributes.UID {
+		stat.PendingPermissions = nil
+	}
 }
 
 // showPendingPermissions derives Stat.PendingPermissions before e is stored.
@@ -102,9 +119,6 @@ func (e *Entry) updatePendingPermissions(txn *statemachine.Txn, request *protoco
 	e.PendingPermissions = pending
 	if request.ClearsPrivileges || mask&(protocol.SetUID|protocol.SetGID) != 0 {
 		pending.Attributes.Mode = model.ClearPrivileges(pending.Attributes.Mode)
-	}
-	if pending.ForeignMask == 0 && overwrite != nil && overwrite.IsForeign && txn.ClusterVersion >= 5 {
-		pending.ForeignTime = txn.Time
 	}
 	pending.ForeignMask &^= mask
 	if overwrite == nil {
@@ -206,11 +220,12 @@ func (e *Entry) abandonPendingPermissions(txn *statemachine.Txn, host string) {
 	e.storePermissions(txn, directory, previous, Author{host: host})
 }
 
-// storePermissions stores e, and schedules an export if its attributes differ from previous.
+// storePermissions stores e, and schedules an export if that would state other attributes than previous.
 func (e *Entry) storePermissions(
 	txn *statemachine.Txn, directory *Directory, previous model.Attributes, writer Author,
 ) {
-	if previous == e.Stat.Attributes {
+	e.showPendingPermissions()
+	if previous == e.getExportedAttributes() {
 		e.Stat.ChangeTime = txn.Time
 		putInode(txn, e)
 		return

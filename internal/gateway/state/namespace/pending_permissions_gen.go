@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *PendingPermissions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Overwrite.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Overwrite")
@@ -37,7 +37,6 @@ func (z *PendingPermissions) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsActive)
-	o = msgp.AppendInt64(o, z.ForeignTime)
 	return
 }
 
@@ -98,14 +97,6 @@ func (z *PendingPermissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ForeignTime, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ForeignTime")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -120,7 +111,7 @@ func (z *PendingPermissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PendingPermissions) Msgsize() (s int) {
-	s = 1 + z.Overwrite.Msgsize() + z.Epoch.Msgsize() + z.Mask.Msgsize() + z.Attributes.Msgsize() + z.ForeignMask.Msgsize() + msgp.BoolSize + msgp.Int64Size
+	s = 1 + z.Overwrite.Msgsize() + z.Epoch.Msgsize() + z.Mask.Msgsize() + z.Attributes.Msgsize() + z.ForeignMask.Msgsize() + msgp.BoolSize
 	return
 }
 

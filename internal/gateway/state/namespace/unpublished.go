@@ -20,8 +20,7 @@ const (
 	unpublishedBatchLength = 64
 )
 
-// DraftSummary describes a draft that has bytes, or an overwrite for which another program's change of permissions
-// waits.
+// DraftSummary describes a draft that has bytes.
 type DraftSummary struct {
 	Epoch   model.LeaseEpoch
 	DraftID uint64
@@ -62,17 +61,11 @@ func registerUnpublished(registry *statemachine.Registry) {
 	KeepUnpublished.Handle(registry, keepUnpublished)
 }
 
-// ReadDraftPage returns the drafts that have bytes, from the row start on. The first page also has the overwrites.
+// ReadDraftPage returns the drafts that have bytes, from the row start on.
 func ReadDraftPage(reader kv.Reader, start []byte) *DraftPage {
 	page := &DraftPage{}
 	if len(start) == 0 || start[0] != tableDraft {
 		start = []byte{tableDraft}
-		for _, entry := range listLeaseDependentEntries(reader, (*Entry).hasForeignPermissions) {
-			pending := entry.PendingPermissions
-			page.Drafts = append(page.Drafts, DraftSummary{
-				pending.Epoch, pending.Overwrite.ID, entry.GetRef(), findLeaseHost(reader, pending.Epoch), pending.ForeignTime,
-			})
-		}
 	}
 	reader.Scan(start, []byte{tableDraft + 1}, func(key, value []byte) bool {
 		if len(page.Drafts) >= draftPageLength {
