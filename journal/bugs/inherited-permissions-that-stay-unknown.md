@@ -1,13 +1,12 @@
-# Open: inherited permissions that no gateway has recorded
+# Open: inherited permissions that nothing records
 
-Independent testers (models) found these. Each gives a file wider permissions than it had. No fix was built for any of
-them, so the options below are untested.
+Independent testers (models) found these. Each gives a file wider permissions than it had.
+[The other cases are fixed](new-cluster-opened-unread-objects.md).
 
-| When | Option | What it would cost |
-|---|---|---|
-| A program widens a directory, and a new cluster is the first to read an older object in it | Derive the directory's former permissions from the versions of its marker | A listing and HEADs for each directory with a marker, at the first `stat` of its objects |
-| An object client widens a marker or deletes it, and the whole cluster is lost before the records or the marker are written | The same, and for a deleted marker the rule of `restore` | The same, also for directories without a marker |
-| A private version is permanently deleted before any gateway has read it | Give its successor `0600` if an event names a version that is gone | Clients that keep only their latest version would get private files whenever they write faster than the feed. A late event needs a second change |
-| The whole cluster is lost during a move out of a private directory that has been widened since, and is the root or has over 1,000 keys that were never imported | Write the directory record whenever the search for leaving keys is cut short | Nothing tells when to remove that record, and the root has none |
+| When | Why it stays |
+|---|---|
+| An unread object was written in the second of a client's wider marker, or in the 2 s before a `chmod` or `chown` | An upload just before the change and one just after it leave equal times in the bucket. Giving both the former permissions denies the new owner each upload that directly follows its `chown`, which `TestChangeOfADirectoryLeavesItsObjectsWhetherOrNotAHostHasReadThem` requires. Letting the call wait for the store's next second would cost `tar` and `chmod -R` up to 2 s for each directory. Neither was built |
+| An object client deletes a marker, and the whole cluster is lost before the marker is written again | A fix needs a listing for each directory without a marker, and the rule of `restore`. It was not built |
+| A private version is permanently deleted before any gateway has read it, and its event is lost, is discarded in an unused directory, or follows the import | The bucket and the events so far then equal those of a key that never had the version |
 
-`test/permissions/known_bugs_test.go` shows the first three, for the second only the widening. The fourth has no test.
+`test/permissions/known_bugs_test.go` shows all three.

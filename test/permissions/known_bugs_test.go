@@ -15,44 +15,42 @@ func expectOpenedFile(f *e2e.Fixture, bug, path string) {
 	devclustertest.ExpectViolation(f.T, bug, e2e.CompareContent("600", []byte(mode)))
 }
 
-func TestKnownBugNewClusterOpensAnUnreadObjectOfAWidenedDirectory(t *testing.T) {
-	e2e.SkipUnlessRoot(t)
+func TestKnownBugUnreadObjectOfTheSecondOfAChmodInheritsTheNewMode(t *testing.T) {
 	f := e2e.StartClusterWithUnlistedDirectory(t)
 	f.PutObjectWithUserMetadata("data/", "", privateMarkerMetadata)
 	f.PutObject("data/doc", "secret")
-	waitForLaterStoreTime(f, "data/doc")
-	f.StartProcess(0).RunScript("chmod 755 data")
-	waitForMarkerMode(f, "data/", "755")
-	f.StartSuccessorCluster()
-	expectOpenedFile(f, "unread object in a new cluster", "data/doc")
+	f.PutObjectWithUserMetadata("data/", "", publicMarkerMetadata)
+	for !f.HeadObject("data/").LastModified.Equal(*f.HeadObject("data/doc").LastModified) {
+		f.PutObjectWithUserMetadata("data/", "", privateMarkerMetadata)
+		f.DeleteObject("data/doc")
+		f.PutObject("data/doc", "secret")
+		f.PutObjectWithUserMetadata("data/", "", publicMarkerMetadata)
+	}
+	f.Hosts = []*e2e.Process{f.StartProcess(0)}
+	expectOpenedFile(f, "unread object of the second of a chmod", "data/doc")
 }
 
-func TestKnownBugClusterThatIsLostAfterAWiderMarkerPutOpensItsFiles(t *testing.T) {
+func TestKnownBugClusterThatIsLostAfterTheDeleteOfAMarkerOpensItsFiles(t *testing.T) {
 	f := e2e.StartSmallCluster(t)
 	f.Hosts[0].RunScript("mkdir -m 700 data")
 	f.ImportObject("data/doc", "secret")
 	f.RunTool("sync", f.Directory)
-	waitForLaterStoreTime(f, "data/doc")
-	f.ApplyToGateways(control.Rule{
-		Action: control.Deny, Operations: e2e.WriteOperations, KeyPrefix: permissionRecordPrefix,
-	})
-	f.PutObjectWithUserMetadata("data/", "", map[string]string{"file-permissions": "0040755"})
-	for _, gateway := range f.Cluster.Gateways {
-		gateway.Kill()
-	}
-	f.SetStoreFaults(control.Faults{})
+	f.Cluster.Gateways[0].Kill()
+	f.DeleteObject("data/")
 	f.StartSuccessorCluster()
-	expectOpenedFile(f, "wider marker before the loss of a cluster", "data/doc")
+	expectOpenedFile(f, "deleted marker before the loss of a cluster", "data/doc")
 }
 
-func TestKnownBugVersionThatIsErasedBeforeItsImportPassesOnNoPermissions(t *testing.T) {
+func TestKnownBugVersionThatIsErasedWithoutAnEventPassesOnNoPermissions(t *testing.T) {
 	f := e2e.StartSmallCluster(t)
 	f.Cluster.Gateways[0].Kill()
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
 	f.PutObjectWithUserMetadata("doc", "first", map[string]string{"file-permissions": "0100600"})
 	erased := *f.HeadObject("doc").VersionId
 	f.PutObject("doc", "second")
 	f.DeleteVersionPermanently("doc", erased)
+	f.SetStoreFaults(control.Faults{})
 	f.RestartFirstGateway()
-	f.WaitForOutput(f.Hosts[0], "cat doc", "second")
+	f.RunTool("sync", f.Directory)
 	expectOpenedFile(f, "erased private version", "doc")
 }

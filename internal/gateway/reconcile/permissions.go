@@ -9,13 +9,14 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/bucketsync"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
 
 // RootKey has the permissions of the root directory, which has no marker.
-const RootKey = bucket.ReservedPrefix + "root"
+const RootKey = engine.RootKey
 
 // RestoreDirectory is RestorePrefix, but the last directory gets permissions if it is missing.
 func (s *Service) RestoreDirectory(ctx context.Context, prefix string, permissions model.Attributes) error {
@@ -55,18 +56,42 @@ func (s *Service) StoreRootPermissions(ctx context.Context) error {
 			stored != nil && *stored == root.Stat.Attributes.GetPermissions() {
 			return err
 		}
-		err = s.engine.ProtectEntries(ctx, model.RootDirectory, root.Stat.Attributes)
-		if err == nil {
-			err = s.putRoot(ctx, root.Stat.Attributes, etag)
-		}
+		err = s.exportRoot(ctx, root, *cmp.Or(stored, &s.engine.Defaults.Directory), etag)
 		if !status.Is(err, status.Stale) {
 			return err
 		}
 	}
 }
 
-func (s *Service) putRoot(ctx context.Context, permissions model.Attributes, etag string) error {
+// exportRoot replaces the permissions stored, which have etag. While wider ones would expose the old keys of a move, it
+// stores only what both permit, and fails.
+func (s *Service) exportRoot(
+	ctx context.Context, root *bucketsync.EntrySummary, stored model.Attributes, etag string,
+) error {
+	permissions := root.Stat.Attributes.GetPermissions()
+	var moveErr error
+	if stored.IsExposedBy(permissions) {
+		moveErr = s.engine.CheckMovesFrom(ctx, "")
+	}
+	if moveErr != nil {
+		permissions = stored.Intersect(permissions)
+	}
+	err := s.engine.ProtectEntries(ctx, model.RootDirectory, permissions)
+	if err != nil || moveErr != nil && permissions == stored {
+		return cmp.Or(err, moveErr)
+	}
+	formerPermissions, err := s.engine.FormatFormerPermissions(ctx, root)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(s.putRoot(ctx, permissions, formerPermissions, etag), moveErr)
+}
+
+func (s *Service) putRoot(ctx context.Context, permissions model.Attributes, formerPermissions, etag string) error {
 	metadata := &bucket.Metadata{}
+	if formerPermissions != "" {
+		metadata.SetUser(engine.FormerPermissionsMetadataName, formerPermissions)
+	}
 	metadata.SetAttributes(model.KindFile, permissions)
 	_, err := s.bucket.Put(ctx, RootKey, metadata, bucket.Condition{ETag: etag}, []byte(rand.Text()))
 	return err
@@ -77,16 +102,22 @@ func (s *Service) StoreFirstRootPermissions(ctx context.Context, permissions mod
 	if stored, _, err := s.headRoot(ctx); err != nil || stored != nil {
 		return err
 	}
-	return engine.IgnoreStale(s.putRoot(ctx, permissions, ""))
+	return engine.IgnoreStale(s.putRoot(ctx, permissions, "", ""))
 }
 
 // ReplaceRootPermissions stores permissions for the root directory, whose shard is suspended.
 func (s *Service) ReplaceRootPermissions(ctx context.Context, permissions model.Attributes) error {
-	_, etag, err := s.headRoot(ctx)
+	object, err := s.bucket.Head(ctx, RootKey, "")
+	if status.Is(err, status.NotFound) {
+		object, err = &bucket.Object{}, nil
+	}
+	if err == nil {
+		err = object.Refusal
+	}
 	if err != nil {
 		return err
 	}
-	return s.putRoot(ctx, permissions, etag)
+	return s.putRoot(ctx, permissions, object.Metadata.User[engine.FormerPermissionsMetadataName], object.ETag)
 }
 
 // SetRootPermissions changes the root directory, and returns once the hosts and the bucket have the change.

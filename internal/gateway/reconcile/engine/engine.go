@@ -109,6 +109,8 @@ type Engine struct {
 	UsedNames UsedNames
 
 	exportMetadata *otter.Cache[versionKey, exportMetadata]
+	// storedHistories has the results of readStoredHistory.
+	storedHistories *otter.Cache[storedHistoryKey, permissionHistory]
 	// successors has the version directly above another.
 	successors *otter.Cache[versionKey, model.VersionID]
 	// IsSequential keeps every request on the calling goroutine, for deterministic simulation.
@@ -175,6 +177,8 @@ type keyState struct {
 	*keytable.RecordReply
 	// listedHistory is the Hints.History of an import.
 	listedHistory []ListedVersion
+	// announced is its Hints.Created.
+	announced []model.VersionID
 	// history is the result of readHistoryToCurrent, or nil.
 	history []historyItem
 	// formerObject is what this attempt to export a moved file has found at its former key, or nil.

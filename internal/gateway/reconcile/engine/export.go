@@ -331,6 +331,13 @@ func (e *Engine) sendWrite(
 	if err := e.addKeptPermissions(ctx, upload, source); err != nil {
 		return keytable.Version{}, err
 	}
+	if source.Snapshot.Stat.Kind == model.KindDirectory && !source.NeedsMetadata && e.Permissions != nil {
+		item, err := e.describeFormerPermissions(ctx, state.Name, source)
+		if err != nil {
+			return keytable.Version{}, err
+		}
+		upload.UserMetadata[FormerPermissionsMetadataName] = item
+	}
 	object, err := e.Store.Upload(ctx, upload)
 	return keytable.NewVersion(&object), err
 }

@@ -29,9 +29,10 @@ type versionKey struct {
 }
 
 // EnableAuditCache makes audits fetch metadata concurrently and remember it; that of a version never
-// changes. They also remember long listings.
+// changes. They also remember long listings, and the former permissions of directories.
 func (e *Engine) EnableAuditCache() {
 	e.exportMetadata = otter.Must(&otter.Options[versionKey, exportMetadata]{MaximumSize: exportMetadataCapacity})
+	e.storedHistories = otter.Must(&otter.Options[storedHistoryKey, permissionHistory]{MaximumSize: storedHistoryCapacity})
 	e.successors = otter.Must(&otter.Options[versionKey, model.VersionID]{MaximumSize: successorCapacity})
 }
 

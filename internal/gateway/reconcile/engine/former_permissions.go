@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
@@ -17,13 +18,23 @@ import (
 // An object that no gateway has read inherits the permissions that its directory had when its key was created, as it
 // would have if a gateway had read it then. See journal/bugs/owner-depends-on-listing.md.
 
-// permissionHistory has the former permissions that the keys under one prefix have inherited, oldest first.
-type permissionHistory []namespace.FormerPermissions
+// permissionHistory has the former permissions that the keys under one prefix have inherited.
+type permissionHistory struct {
+	// intervals has the oldest first.
+	intervals []namespace.FormerPermissions
+	// isReplica means that they come from a replicated marker, so their times are those of the source bucket.
+	isReplica bool
+}
+
+func (h permissionHistory) isEmpty() bool { return len(h.intervals) == 0 }
+
+// getEndTime returns when the directory got its current permissions. h must not be empty.
+func (h permissionHistory) getEndTime() int64 { return h.intervals[len(h.intervals)-1].EndTime }
 
 // readPermissionHistory returns that of the nearest directory at or above prefix that has its own permissions.
 func (e *Engine) readPermissionHistory(ctx context.Context, prefix string) (history permissionHistory, _ error) {
 	if e.LookupName == nil {
-		return nil, nil
+		return history, nil
 	}
 	var locations []model.Location
 	_, _, err := e.findDefaults(ctx, prefix, func(ctx context.Context, location model.Location) (model.Stat, error) {
@@ -35,15 +46,15 @@ func (e *Engine) readPermissionHistory(ctx context.Context, prefix string) (hist
 		}
 		return stat, err
 	})
-	for index := 0; err == nil && index < len(locations) && (index == 0 || len(history) > 0); index++ {
+	for index := 0; err == nil && index < len(locations) && (index == 0 || !history.isEmpty()); index++ {
 		var entry *bucketsync.EntrySummary
 		entry, err = e.GetSummary(ctx, locations[index])
 		switch {
 		case entry == nil:
 		case index == 0:
-			history = slices.Clone(entry.Sync.FormerPermissions)
+			history, err = e.readDirectoryHistory(ctx, entry)
 		case entry.Sync.Move != nil: // Its keys were created below another directory.
-			history = permissionHistory{{Attributes: entry.Stat.Attributes, EndTime: history[len(history)-1].EndTime}}
+			history.intervals = []namespace.FormerPermissions{{Attributes: entry.Stat.Attributes, EndTime: history.getEndTime()}}
 		}
 	}
 	return history, err
@@ -53,11 +64,12 @@ func (e *Engine) readPermissionHistory(ctx context.Context, prefix string) (hist
 func (h permissionHistory) applyTo(
 	attributes *model.Attributes, missing protocol.AttributeMask, kind model.Kind, creationTime int64, defaults Defaults,
 ) {
-	index := slices.IndexFunc(h, func(former namespace.FormerPermissions) bool { return creationTime < former.EndTime })
+	index := slices.IndexFunc(h.intervals,
+		func(former namespace.FormerPermissions) bool { return creationTime < former.EndTime })
 	if index < 0 {
 		return
 	}
-	defaults = defaults.InheritFrom(h[index].Attributes)
+	defaults = defaults.InheritFrom(h.intervals[index].Attributes)
 	inherited := &defaults.File
 	if kind == model.KindDirectory {
 		inherited = &defaults.Directory
@@ -71,10 +83,10 @@ func (e *Engine) findCreationTime(
 	ctx context.Context, history permissionHistory, object *bucket.Object, origin *model.ObjectRef,
 ) (int64, error) {
 	creationTime, count := object.LastModified.UnixNano(), 0
-	if object.IsReplica { // Its time is that of its source, and it can have arrived just now.
+	if object.IsReplica && !history.isReplica { // Its time is that of its source, and it can have arrived just now.
 		return math.MaxInt64, nil
 	}
-	if creationTime < history[0].EndTime {
+	if creationTime < history.intervals[0].EndTime {
 		return creationTime, nil
 	}
 	err := e.Store.ScanHistory(ctx, origin.Key, func(version *bucket.Version) bool {
@@ -84,7 +96,7 @@ func (e *Engine) findCreationTime(
 		if count++; !version.IsDeleteMarker {
 			creationTime = min(creationTime, version.LastModified.UnixNano())
 		}
-		return !version.IsDeleteMarker && count < maxPredecessorCount && creationTime >= history[0].EndTime
+		return !version.IsDeleteMarker && count < maxPredecessorCount && creationTime >= history.intervals[0].EndTime
 	})
 	return creationTime, err
 }
@@ -112,7 +124,7 @@ func (e *Engine) inheritFormerPermissions(
 	object *bucket.Object,
 ) error {
 	history, err := inherited.getHistory()
-	if len(history) == 0 || err != nil {
+	if history.isEmpty() || err != nil {
 		return err
 	}
 	var creationTime int64
@@ -127,17 +139,19 @@ func (e *Engine) inheritFormerPermissions(
 	return err
 }
 
-// addFormerPermissions completes request, if a lookup or a scan has found object without an event. The first stat
+// addFormerPermissions completes request, if a lookup, a scan or a late event has found object. The first stat
 // reads an object again that an event has announced in an unlisted directory.
 func (e *Engine) addFormerPermissions(
 	ctx context.Context, request *keytable.Import, object *bucket.Object, state keyState,
 ) error {
-	if request.Mode != keytable.ImportCurrent && !isMarker(object) || request.Mode.IsRecovery() ||
+	isEvent := request.Mode != keytable.ImportCurrent && !isMarker(object)
+	isLate := request.Mode == keytable.ImportAnnounced && e.Store.GetTime().Sub(object.LastModified) >= time.Second
+	if isEvent && !isLate || request.Mode.IsRecovery() ||
 		state.Record.Base.Exists() || request.IsUnreadable || request.Missing&protocol.SetPermissions == 0 {
 		return nil
 	}
 	history, err := e.readPermissionHistory(ctx, getParentPrefix(object.Key))
-	if len(history) == 0 || err != nil {
+	if history.isEmpty() || err != nil || isEvent && object.LastModified.UnixNano() >= history.getEndTime() {
 		return err
 	}
 	creationTime, err := e.findCreationTime(ctx, history, object, &object.ObjectRef)

@@ -73,7 +73,7 @@ func (e *Engine) ImportKey(ctx context.Context, key *Key, hints Hints) error {
 		if err != nil || hints.areKnownTo(&state.Record) {
 			return err
 		}
-		state.listedHistory, key.skipped.handled = hints.History, nil
+		state.listedHistory, state.announced, key.skipped.handled = hints.History, hints.Created, nil
 		ctx := ctx
 		if len(hints.Created) > 0 { // Later writes can have followed the announced ones, and the base is below them.
 			ctx = bucket.WithHistoryLength(ctx, 4*len(hints.Created)+1)

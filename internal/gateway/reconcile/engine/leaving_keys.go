@@ -169,8 +169,8 @@ func (e *Engine) checkLastLeavingKey(ctx context.Context, marker keyState) error
 }
 
 // checkLeavingKeys fails with errKeysRemain unless it finds that no key below marker is leaving. It reads only one page
-// of a directory whose subtree is not imported, since that can have any size. hasStayed means that the directory has
-// stayed at its prefix.
+// of a directory whose subtree is not imported, since that can have any size, and asks the shards about the rest.
+// hasStayed means that the directory has stayed at its prefix.
 func (e *Engine) checkLeavingKeys(ctx context.Context, marker keyState, hasStayed bool) error {
 	err := e.checkLastLeavingKey(ctx, marker)
 	if err != nil {
@@ -196,10 +196,13 @@ func (e *Engine) checkLeavingKeys(ctx context.Context, marker keyState, hasStaye
 		if pageErr != nil || !page.IsTruncated {
 			return false
 		}
-		if len(keys) > 0 {
+		needsNextPage, pageErr = e.isSubtreeImported(ctx, marker.Name)
+		if needsNextPage && len(keys) > 0 {
 			search.checkedKey = keys[len(keys)-1]
 		}
-		needsNextPage, pageErr = e.isSubtreeImported(ctx, marker.Name)
+		if !needsNextPage && pageErr == nil {
+			pageErr = e.CheckMovesFrom(ctx, marker.Name)
+		}
 		if needsNextPage && e.Clock.Now() > deadline {
 			pageErr = errKeysRemain
 		}

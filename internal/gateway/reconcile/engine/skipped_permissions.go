@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"log/slog"
 	"math"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -82,6 +83,9 @@ func (e *Engine) addSkippedPermissions(
 		search.firstBatchLength = maxPredecessorBatchLength
 	}
 	err = e.inheritFromVersions(ctx, metadata, search)
+	if err == nil && !base.Exists() && !predecessors.hasDeleteMarker {
+		err = e.restrictAfterErasure(ctx, metadata, object, state, predecessors.versions)
+	}
 	if err != nil {
 		return err
 	}
@@ -97,6 +101,34 @@ func (e *Engine) addSkippedPermissions(
 	request.Attributes, request.Missing = metadata.Attributes, metadata.Missing
 	if !base.Exists() && !isMarker(object) { // The first stat would repeat the search.
 		request.MayHavePredecessor = false
+	}
+	return nil
+}
+
+// restrictAfterErasure completes metadata, that of object at a new key, if an event has announced a version that is
+// neither object nor one of predecessors. Somebody has permanently deleted it, and it can have been private.
+func (e *Engine) restrictAfterErasure(
+	ctx context.Context, metadata *namespace.Metadata, object *bucket.Object, state keyState,
+	predecessors []model.VersionID,
+) error {
+	if metadata.Missing&protocol.SetMode == 0 || isMarker(object) || len(predecessors) > maxPredecessorCount {
+		return nil
+	}
+	isListed := makeVersionSet(predecessors)
+	for _, version := range state.announced {
+		if version == object.Version || version == bucket.NullVersion || isListed[version] || state.Record.Knows(version) {
+			continue
+		}
+		announced, err := e.headListedObject(ctx, object.Key, version)
+		if err != nil {
+			return err
+		}
+		if announced == nil {
+			slog.Warn("an earlier version that can have had the permissions of an object is permanently deleted, "+
+				"so its mode is restricted", "key", object.Key, "version", version)
+			supplyPermissions(metadata, protocol.SetMode, &model.Attributes{Mode: metadata.Attributes.Mode & ownerModeMask})
+			return nil
+		}
 	}
 	return nil
 }

@@ -28,12 +28,17 @@ func (e *Entry) recordFormerPermissions(previous model.Attributes, storeTime int
 	if !e.IsDirectory() || storeTime == 0 || former.Attributes == e.Stat.Attributes.GetPermissions() {
 		return
 	}
-	list := e.Sync.FormerPermissions
+	e.Sync.FormerPermissions = AppendFormerPermissions(e.Sync.FormerPermissions, former)
+}
+
+// AppendFormerPermissions adds former to list, which it can modify. A full list merges former into its last element.
+func AppendFormerPermissions(list []FormerPermissions, former FormerPermissions) []FormerPermissions {
 	switch last := len(list) - 1; {
 	case last >= 0 && former.EndTime <= list[last].EndTime: // No object has a time between the two changes.
-	case len(list) == maxFormerPermissionsCount:
+	case len(list) >= maxFormerPermissionsCount:
 		list[last] = FormerPermissions{list[last].Attributes.Intersect(former.Attributes), former.EndTime}
 	default:
-		e.Sync.FormerPermissions = append(list, former)
+		list = append(list, former)
 	}
+	return list
 }
