@@ -39,6 +39,13 @@ These checks are weaker, and stay so:
 - **The differential model** leaves ambiguous reads of inherited changes and guarded rewrites to the invariants. The limit
   of `TestModelDecidesMostCalls` is unchanged.
 
+Two of these are exact again, and nobody has reviewed that change:
+
+- The test of the retained copies requires both in the bucket when `sync` returns. It passed 60 of 60 runs at a load
+  average of 300 to 900, so the cause of its one failure is still unknown. No way was found for `sync` to miss such a
+  copy, whose mark commits with it. The test's shell glob took a failed listing for an empty one, and now fails with the error.
+- The test of the conflict copies requires that `sync` succeeds, since [a waiting change is exported](../bugs/waiting-chown-lost-with-the-cluster.md).
+
 ## After the review
 
 A full run at a load average of 330 failed five tests and hung one. Two had races of their own, and now force their order. Their assertions are unchanged, and nobody has reviewed the change.

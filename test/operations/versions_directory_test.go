@@ -192,7 +192,9 @@ func TestOwnerThatAPrivateDirectoryExcludedReadsNoRetainedCopyAfterItsRemoval(t 
 	require.NoError(t, foreign.Close())
 	releaseExports()
 	f.RunTool("sync", "/")
-	f.WaitForRetainedCopies(e2e.RetainedCopies{"private/foreign.log": {"secret"}, "public/own.log": {"own"}})
+	require.NoError(t, f.CompareRetainedCopies(e2e.RetainedCopies{
+		"private/foreign.log": {"secret"}, "public/own.log": {"own"},
+	}))
 	host.RunScript("mkdir -m 755 private public")
 	listHistory := func(uid int, directory, name string) []string {
 		path := filepath.Join(f.Cluster.Info.Mounts[0].Path, f.Directory, directory)

@@ -168,6 +168,12 @@ func (f *Fixture) WaitForMeasuredFeed() {
 // ListHistory returns the sorted contents of the versions and retained copies of name that uid can see.
 func (p *Process) ListHistory(uid int, name string) []string {
 	p.T.Helper()
-	script := `for file in .duplexfs-versions/` + name + `/*; do [[ $file == *"*" ]] || { cat "$file"; echo; }; done`
+	// A glob would take a failed listing for an empty one.
+	script := `directory=.duplexfs-versions/` + name + `
+		if ! names=$(ls -A "$directory" 2>&1); then
+			[[ $names == *"No such file"* || $names == *"Permission denied"* ]] || { echo "$names"; exit 1; }
+			names=
+		fi
+		while read -r file; do [[ -z $file ]] || { cat "$directory/$file"; echo; }; done <<< "$names"`
 	return slices.Sorted(slices.Values(strings.Fields(p.RunScript(FormatAsUser(uid, script)))))
 }
