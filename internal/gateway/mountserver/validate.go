@@ -119,6 +119,9 @@ func (c *call) checkSave(ctx context.Context, request *protocol.SaveRequest) err
 	if err == nil && request.BaseSnapshot != nil {
 		err = c.checkExtents(ctx, request.File, request.BaseSnapshot.Extents, math.MaxInt64)
 	}
+	if err == nil {
+		err = c.restoreOverwriteID(ctx, request)
+	}
 	if err != nil {
 		return err
 	}

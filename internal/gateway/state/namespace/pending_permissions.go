@@ -6,6 +6,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
 // A change of the owner or mode of a truncated or overwritten file means the new content. Until its save the file still
@@ -144,11 +145,24 @@ func (p *PendingPermissions) isSavedBy(txn *statemachine.Txn, request *protocol.
 	if p == nil || request.OwnsOverwrite {
 		return p != nil && p.Overwrite.ID == request.OverwriteID
 	}
-	if !p.IsActive || p.Epoch != request.ID.Epoch || request.Append {
+	return p.IsActive && p.isOfSameNFSHost(txn, request)
+}
+
+func (p *PendingPermissions) isOfSameNFSHost(reader kv.Reader, request *protocol.SaveRequest) bool {
+	if p.Epoch != request.ID.Epoch || request.Append {
 		return false
 	}
-	lease := GetLease(txn, p.Epoch)
+	lease := GetLease(reader, p.Epoch)
 	return lease != nil && lease.IsClaimed && request.Base >= p.Overwrite.Base
+}
+
+// FindLostOverwriteID returns the ID of the overwrite that request, which names none, saves for an NFS host, or 0.
+func FindLostOverwriteID(reader kv.Reader, request *protocol.SaveRequest) uint64 {
+	entry := LoadReferencedEntry(reader, request.File)
+	if entry == nil || entry.PendingPermissions == nil || !entry.PendingPermissions.isOfSameNFSHost(reader, request) {
+		return 0
+	}
+	return entry.PendingPermissions.Overwrite.ID
 }
 
 // settlePendingPermissions accompanies a new revision of e that keeps its first retainedSize bytes. It applies the

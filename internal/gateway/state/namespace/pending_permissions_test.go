@@ -93,6 +93,23 @@ func TestSaveOfAnNFSHostAppliesWaitingPermissionsWithoutTheOverwriteID(t *testin
 	writer.requirePermissions(location, requested)
 }
 
+func TestSaveOfAnNFSHostGetsItsLostOverwriteIDInClusterVersion4(t *testing.T) {
+	s := newSimulation(t)
+	s.ClusterVersion = 4
+	lease := mustCall(s, namespace.AcquireLease.Operation, 1,
+		&namespace.LeaseRecord{Host: "nfs", HasDeadlines: true, IsClaimed: true})
+	s.DeliverAll()
+	writer := &host{simulation: s, origin: namespace.Origin{Host: "nfs", NamesChecked: true}, epoch: lease.Epoch}
+	location, requested := locate(root, "doc"), model.Attributes{Mode: 0o640, GID: 20}
+	file := writer.createFileWithPermissions(location, model.Attributes{Mode: 0o640, GID: 10})
+	writer.setPermissions(file, requested, &protocol.UnsavedOverwrite{ID: overwriteID, Base: 1, RetainedSize: 2})
+	view, foreign, own := s.NewView(root.Home()), s.addHost("other").newSave(file, 2, "x"), writer.newSave(file, 2, "x")
+	require.Zero(t, namespace.FindLostOverwriteID(view, &foreign))
+	own.OverwriteID, own.OwnsOverwrite = namespace.FindLostOverwriteID(view, &own), true
+	writer.saveFile(own)
+	writer.requirePermissions(location, requested)
+}
+
 func TestChangeDoesNotWaitForAnOverwriteThatHasLost(t *testing.T) {
 	writer, location := newSimulation(t).addHost("writer"), locate(root, "doc")
 	file := writer.createFileWithPermissions(location, model.Attributes{Mode: 0o600, UID: 1})
