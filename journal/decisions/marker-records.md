@@ -17,6 +17,7 @@
 - **Remainder** (gateway-fixes/01, found by the independent test of this fix): `restore` consulted the records only for the ancestors of restored keys, so a directory without a file kept `0777`. It now does for each changed marker.
 - **Remainder** (a lead of the independent test of the operator's tools): on MinIO `restore` omitted each removed empty directory, with exit status 0, since only a hash named its record.
   The body of a record is now the marker's key, and `restore` ends with a pass over the records. That lists all of them, and reads each one that is newer than the requested time.
+- **Remainder:** [the delete of an object client on MinIO](../bugs/restore-after-a-recursive-delete-on-minio.md).
 - **Cost:** on those stores a HEAD and a PUT for each changed, moved or removed directory. On SeaweedFS one more PUT for each write of a marker, and one more HEAD for each read. The current version of a record is never removed.
 - **Open:** SeaweedFS drops the attributes in an object client's marker, and neither HEAD nor GET returns them, with any of three content types (`TestKnownBugMarkerLosesItsPermissionsOnSeaweedFS`). A marker of an earlier release gets its record at the directory's next change.
   An implicit directory whose later marker has been replaced is still listed as failed.

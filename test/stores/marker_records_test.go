@@ -147,3 +147,12 @@ func TestGatewayStartsIfObjectLockProtectsMarkersOnMinIO(t *testing.T) {
 	f.Hosts[0].RunScript("mkdir claims; echo -n body > claims/scan")
 	f.WaitForObject("claims/scan", "body")
 }
+
+func TestRestoreAfterARecursiveDeleteKeepsADirectoryPrivateOnMinIO(t *testing.T) {
+	f := e2e.StartMinIOCluster(t)
+	moment := putPrivateObject(f)
+	f.DeleteObject("claims/scan")
+	purgeVersions(f, func(key string) bool { return strings.HasSuffix(key, "/claims/") }) // as MinIO does
+	f.RunTool("restore", f.Directory+"/claims", "--at", moment)
+	f.RequirePermissions(map[string]string{"claims": "1001:1001 750", "claims/scan": "1001:1001 640"})
+}

@@ -71,8 +71,12 @@ func (c *Client) recordMarker(ctx context.Context, key string, next *Metadata, c
 			return describeRecordFailure(key, err)
 		}
 	}
+	prefix := currentMarkerPrefix
+	if c.hasWrittenMarkerRecord(key) {
+		prefix, hasCurrent = writtenMarkerPrefix, true
+	}
 	if hasCurrent && next != nil && next.HasAttributes() {
-		if _, err := c.Put(ctx, makeMarkerRecordKey(currentMarkerPrefix, key), &Metadata{User: next.User},
+		if _, err := c.Put(ctx, makeMarkerRecordKey(prefix, key), &Metadata{User: next.User},
 			recordCondition); err != nil {
 			return describeRecordFailure(key, err)
 		}

@@ -137,6 +137,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.store = newStore(dependencies.Bucket, dependencies.Content, &s.ownVersions, newUploadMonitor(s))
 	s.engine.Store, s.peerCopies = s.store, peercopy.New(node.ID(), node.Router(), node.Mux(), dependencies.Content.Upload)
 	s.engine.ImportKeys, s.engine.Permissions = s.importKeys, dependencies.Bucket
+	s.engine.RecordDeletedMarker = dependencies.Bucket.RecordDeletedMarker
 	dependencies.Bucket.EnablePermissionRecords(s.getStateTime)
 	s.engine.FormerOwner = formerOwner{dependencies.Bucket, dependencies.Content}
 	s.workers.formerOwner = s.engine.FormerOwner

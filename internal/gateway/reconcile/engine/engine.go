@@ -90,6 +90,8 @@ type Engine struct {
 	PrefetchForReader func(context.Context, *model.ObjectRef)
 	// HasCreatedVersion, if not nil, reports whether the reply to a write of this process has named version.
 	HasCreatedVersion func(key string, version model.VersionID) bool
+	// RecordDeletedMarker, if not nil, is that of bucket.Client.
+	RecordDeletedMarker func(ctx context.Context, key string, getPermissions func() (model.Attributes, error)) error
 	// FormerOwner may be nil.
 	FormerOwner FormerOwner
 	// GetFormerWriteBound, if not nil, returns bucket.Ownership.FormerWriteBound.

@@ -183,6 +183,9 @@ func (e *Engine) importChange(
 		if request.IsRacing, err = e.canBeLateDelete(ctx, state); err != nil {
 			return err
 		}
+		if err := e.recordDeletedMarker(ctx, state.Name); err != nil {
+			return err
+		}
 	}
 	if request.IsRacing && state.Record.IsUnreferenced() { // the gateway meant to remove the base
 		return e.advanceRecord(ctx, state, keytable.Transition{Import: request})

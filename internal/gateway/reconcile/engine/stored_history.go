@@ -189,3 +189,14 @@ func deriveHistory(markers []*bucket.Object, current model.Attributes) (history 
 	}
 	return history
 }
+
+// recordDeletedMarker precedes the import of the delete of key.
+func (e *Engine) recordDeletedMarker(ctx context.Context, key string) error {
+	if e.RecordDeletedMarker == nil {
+		return nil
+	}
+	return e.RecordDeletedMarker(ctx, key, func() (model.Attributes, error) {
+		defaults, _, err := e.findDefaults(ctx, key, e.LookupName)
+		return defaults.Directory, err
+	})
+}
