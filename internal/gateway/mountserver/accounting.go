@@ -1,6 +1,7 @@
 package mountserver
 
 import (
+	"cmp"
 	"log/slog"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -60,13 +61,23 @@ func (s *Server) auditChange(command command, result *namespace.Result) {
 	var action string
 	var user model.User
 	var detail slog.Attr
+	location, isDraft := result.Reply.Location, false
 	switch command := command.(type) {
 	case *namespace.SaveCommand:
-		if command.Request.Resume != 0 || command.Request.IsDraftOnly() {
+		if command.Request.Resume != 0 || command.Request.IsDraftOnly() && !command.Request.Stage {
 			return
 		}
-		if action, user, detail = "save", command.Request.User, slog.Uint64("size", stat.Size); command.Request.Provisional {
+		action, user, detail = "save", command.Request.User, slog.Uint64("size", stat.Size)
+		if command.Request.Provisional || command.Request.Stage {
 			detail.Value = slog.Uint64Value(command.Request.Size)
+		}
+		if command.Request.Stage {
+			action, isDraft = "durable write", true
+		}
+		// The file has no name any more, or the cluster acts in version 4.
+		if isDraft && result.Prefix == "" && location.Directory != model.RootDirectory {
+			location = cmp.Or(location, command.Request.File.Location)
+			path = ".../" + location.Name
 		}
 	case *namespace.RenameCommand:
 		action, user, detail, path = "rename", command.Request.User, slog.String("new_path",
@@ -86,10 +97,11 @@ func (s *Server) auditChange(command command, result *namespace.Result) {
 	recordChange := func(action string, detail slog.Attr) {
 		s.AuditLog.RecordChange(action, slog.String("host", origin.Host), slog.String("uid", user.String()),
 			slog.String("path", path), detail,
-			slog.Uint64("shard", uint64(result.Reply.Location.Directory.Home())))
+			slog.Uint64("shard", uint64(location.Directory.Home())))
 	}
 	recordChange(action, detail)
-	if save, isSave := command.(*namespace.SaveCommand); isSave && save.Request.Mask != 0 && !save.Request.Provisional {
+	save, isSave := command.(*namespace.SaveCommand)
+	if isSave && !isDraft && save.Request.Mask != 0 && !save.Request.Provisional {
 		recordChange("set attributes", slog.Attr{})
 	}
 }

@@ -52,6 +52,7 @@ func (p *exportPlan) collectPendingChanges(ctx context.Context) ([]keytable.Noti
 			found.Notices = append(found.Notices, reply.Undelivered.Notices...)
 			found.Drafts = append(found.Drafts, reply.Undelivered.Drafts...)
 			found.Resized = append(found.Resized, reply.Undelivered.Resized...)
+			found.Created = append(found.Created, reply.Undelivered.Created...)
 			found.Moved = append(found.Moved, reply.Undelivered.Moved...)
 		})
 	})
@@ -61,6 +62,11 @@ func (p *exportPlan) collectPendingChanges(ctx context.Context) ([]keytable.Noti
 	for _, location := range found.Resized {
 		p.report.Exceptions = append(p.report.Exceptions, RecoveredSave{
 			Key: p.getKey(location), LossCause: "a truncation or extension that its host had not published",
+		})
+	}
+	for _, location := range found.Created {
+		p.report.Exceptions = append(p.report.Exceptions, RecoveredSave{
+			Key: p.getKey(location), LossCause: "a new, empty file that its NFS host had not published",
 		})
 	}
 	if p.hasLostPage {

@@ -14,9 +14,8 @@ import (
 
 const renewalInterval = time.Second
 
-// StageDraft makes body durable at the start of the existing file at path, as an NFS host of the gateway at address
-// that calls fsync and keeps the file open. The host renews its lease until the test ends.
-func StageDraft(t *testing.T, address, path, body string) *nfsclient.File {
+// ConnectNFSHost returns a host of the gateway at address, which renews its lease until the test ends.
+func ConnectNFSHost(t *testing.T, address string) *nfsclient.Client {
 	ctx := t.Context()
 	client, err := nfsclient.Connect(ctx, address)
 	require.NoError(t, err)
@@ -27,12 +26,24 @@ func StageDraft(t *testing.T, address, path, body string) *nfsclient.File {
 		_, err := client.Call(ctx)
 		return err == nil
 	})
+	return client
+}
+
+// OpenOverNFS opens the existing file at path for writing, as a new host of the gateway at address.
+func OpenOverNFS(t *testing.T, address, path string) *nfsclient.File {
+	ctx, client := t.Context(), ConnectNFSHost(t, address)
 	handle, err := client.LookupPath(ctx, nil, path)
 	require.NoError(t, err)
 	file, err := client.OpenFile(ctx, handle, nfsv4.Open4args{
 		ShareAccess: nfsv4.OPEN4_SHARE_ACCESS_BOTH, Claim: &nfsv4.OpenClaim4_CLAIM_FH{},
 	})
 	require.NoError(t, err)
-	require.NoError(t, file.WriteBytes(ctx, []byte(body), 0))
+	return file
+}
+
+// StageDraft is OpenOverNFS that makes body durable at the start of the file, as an fsync does.
+func StageDraft(t *testing.T, address, path, body string) *nfsclient.File {
+	file := OpenOverNFS(t, address, path)
+	require.NoError(t, file.WriteBytes(t.Context(), []byte(body), 0))
 	return file
 }

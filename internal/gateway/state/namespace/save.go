@@ -47,7 +47,7 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 	if request.DraftID != 0 {
 		err := changeDraft(txn, command, file.entry)
 		if err != nil || request.IsDraftOnly() {
-			return newResult(protocol.OutcomeApplied, file.entry), err
+			return newDraftResult(txn, &file), err
 		}
 	}
 	if request.Withdraw {

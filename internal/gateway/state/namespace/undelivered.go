@@ -29,6 +29,8 @@ type Undelivered struct {
 	Next []byte
 	// Moved has the directories that lack their PrefixUpdate.
 	Moved []model.InodeID
+	// Created has the empty files that NFS hosts have not published.
+	Created []model.Location
 }
 
 // MarkerRepair has the state of a directory according to its entry.
@@ -97,6 +99,7 @@ func ScanUndelivered(reader kv.Reader, start []byte, applied []uint64) *Undelive
 			found.Notices = append(found.Notices, keytable.DecodeNotices(envelope)...)
 		})
 	if len(start) == 0 {
+		found.Resized, found.Created = listUnappliedChanges(reader)
 		for _, entry := range listDurableProvisionals(reader) {
 			if size := entry.Stat.Size; !entry.Unsaved && (entry.Provisional.Retained < size || entry.Provisional.Size != size) {
 				found.Resized = append(found.Resized, entry.location)

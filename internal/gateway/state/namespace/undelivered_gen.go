@@ -257,8 +257,8 @@ func (z *OrphanedDraft) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Undelivered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Directories)))
 	for za0001 := range z.Directories {
 		o, err = z.Directories[za0001].MarshalMsg(o)
@@ -297,6 +297,14 @@ func (z *Undelivered) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Moved[za0005].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Moved", za0005)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
+	for za0006 := range z.Created {
+		o, err = z.Created[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Created", za0006)
 			return
 		}
 	}
@@ -425,6 +433,27 @@ func (z *Undelivered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Created")
+			return
+		}
+		if cap(z.Created) >= int(zb0007) {
+			z.Created = (z.Created)[:zb0007]
+		} else {
+			z.Created = make([]model.Location, zb0007)
+		}
+		for za0006 := range z.Created {
+			bts, err = z.Created[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Created", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -458,6 +487,10 @@ func (z *Undelivered) Msgsize() (s int) {
 	s += msgp.BytesPrefixSize + len(z.Next) + msgp.ArrayHeaderSize
 	for za0005 := range z.Moved {
 		s += z.Moved[za0005].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.Created {
+		s += z.Created[za0006].Msgsize()
 	}
 	return
 }

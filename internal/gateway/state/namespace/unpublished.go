@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
@@ -20,7 +21,7 @@ const (
 	unpublishedBatchLength = 64
 )
 
-// DraftSummary describes a draft that has bytes.
+// DraftSummary describes a draft that has bytes, or that empties its file.
 type DraftSummary struct {
 	Epoch   model.LeaseEpoch
 	DraftID uint64
@@ -61,7 +62,7 @@ func registerUnpublished(registry *statemachine.Registry) {
 	KeepUnpublished.Handle(registry, keepUnpublished)
 }
 
-// ReadDraftPage returns the drafts that have bytes, from the row start on.
+// ReadDraftPage returns the summaries of the drafts, from the row start on.
 func ReadDraftPage(reader kv.Reader, start []byte) *DraftPage {
 	page := &DraftPage{}
 	if len(start) == 0 || start[0] != tableDraft {
@@ -73,7 +74,7 @@ func ReadDraftPage(reader kv.Reader, start []byte) *DraftPage {
 			return false
 		}
 		draft := kv.DecodeRecord[StagedDraft](slices.Clone(value))
-		if request := &draft.Command.Request; request.Size > 0 {
+		if request := &draft.Command.Request; request.Size > 0 || draft.isBareTruncation() {
 			page.Drafts = append(page.Drafts, DraftSummary{
 				request.ID.Epoch, request.DraftID, request.File, draft.Command.Origin.Host, draft.StageTime,
 			})
@@ -85,18 +86,27 @@ func ReadDraftPage(reader kv.Reader, start []byte) *DraftPage {
 
 func keepUnpublished(txn *statemachine.Txn, batch *UnpublishedBatch) (*UnpublishedBatch, error) {
 	var drafts []*StagedDraft
+	isSuspended := statemachine.GetSuspension(txn) != nil
 	kv.ScanPrefix(txn, []byte{tableDraft}, func(_, value []byte) bool {
-		drafts = append(drafts, kv.DecodeRecord[StagedDraft](value))
+		draft := kv.DecodeRecord[StagedDraft](value)
+		if !isSuspended || !draft.isBareTruncation() { // The report of a recovery names it.
+			drafts = append(drafts, draft)
+		}
 		return len(drafts) < unpublishedBatchLength
 	})
 	raiseInodeCounter(txn, batch.InodeFloor)
 	for _, draft := range drafts {
 		endDraft(txn, draft, true)
+		request := &draft.Command.Request
+		entry := LoadReferencedEntry(txn, request.File)
+		if isSuspended && entry != nil && entry.isEmptyCreate() {
+			entry.Provisional.Size = request.Size
+			PutEntry(txn, entry)
+		}
 	}
 	if len(drafts) > 0 {
 		return &UnpublishedBatch{HasMore: true}, nil
 	}
-	isSuspended := statemachine.GetSuspension(txn) != nil
 	// A name that was created with O_EXCL is a lock of its host, and so ends with the lease.
 	created := slices.DeleteFunc(listDurableProvisionals(txn), func(entry *Entry) bool {
 		return !isSuspended || !entry.Unsaved || entry.Provisional.HasExclusiveName
@@ -139,4 +149,42 @@ func raiseInodeCounter(txn *statemachine.Txn, floor uint64) {
 	if key := []byte{tableInodeCounter}; kv.GetUint64(txn, key) < floor {
 		kv.SetUint64(txn, key, floor)
 	}
+}
+
+// newDraftResult has the prefix of file for the audit log, unless a cluster of version 4 stores it with the reply.
+func newDraftResult(txn *statemachine.Txn, file *resolution) *Result {
+	if txn.ClusterVersion < 5 {
+		return newResult(protocol.OutcomeApplied, file.entry)
+	}
+	return newChangeResult(protocol.OutcomeApplied, file.directory, file.entry)
+}
+
+// isBareTruncation reports whether d empties a file that has bytes. No conflict copy can keep that.
+func (d *StagedDraft) isBareTruncation() bool {
+	request := &d.Command.Request
+	return request.Size == 0 && request.BaseSize > 0
+}
+
+// listUnappliedChanges follows KeepUnpublished on a suspended shard. It returns the files that an NFS host has emptied,
+// and those that one has created and left empty.
+func listUnappliedChanges(reader kv.Reader) (emptied, created []model.Location) {
+	kv.ScanPrefix(reader, []byte{tableDraft}, func(_, value []byte) bool {
+		draft := kv.DecodeRecord[StagedDraft](slices.Clone(value))
+		if draft.isBareTruncation() {
+			emptied = append(emptied, draft.Command.Request.File.Location)
+		}
+		return true
+	})
+	for _, entry := range listLeaseDependentEntries(reader, (*Entry).isEmptyCreate) {
+		lease := findLease(reader, entry.Provisional.Epoch)
+		if lease != nil && lease.IsClaimed {
+			created = append(created, entry.location)
+		}
+	}
+	return emptied, created
+}
+
+// isEmptyCreate is false once keepUnpublished has copied a draft of e.
+func (e *Entry) isEmptyCreate() bool {
+	return e.Unsaved && e.Provisional != nil && !e.Provisional.Publish && e.Provisional.Size == 0
 }
