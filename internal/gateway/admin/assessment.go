@@ -7,6 +7,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 )
 
@@ -44,7 +45,9 @@ func assessService(
 			hasFailingListings = hasFailingListings || reply.Response.Sync.AreListingsFailing
 			voters := topology.Shards[shard.Shard].Voters
 			usable := slices.DeleteFunc(slices.Clone(voters), func(node membership.NodeID) bool { return !hasSpace[node] })
-			if readable[shard.Shard] = true; reply.Response.Sync.IsBucketReachable && len(usable) > len(voters)/2 {
+			isContested := bucket.OwnershipState(reply.Response.OwnershipState) == bucket.OwnershipContested
+			readable[shard.Shard] = true
+			if reply.Response.Sync.IsBucketReachable && !isContested && len(usable) > len(voters)/2 {
 				writable[shard.Shard] = true
 			}
 		}

@@ -26,6 +26,8 @@ const (
 	OwnershipOutdated
 	// OwnershipDuplicated means that another quorum with the id of this cluster serves the prefix.
 	OwnershipDuplicated
+	// OwnershipContested lasts until the gateway knows that no such quorum exists. It has no Refusal.
+	OwnershipContested
 )
 
 // Ownership is the result of the last successful read of the ownership record.
@@ -35,7 +37,7 @@ type Ownership struct {
 	ReadTime time.Duration
 	// FormerWriteBound exceeds the store's time of each export of a former owner. It is zero if the bucket has had none.
 	FormerWriteBound time.Time
-	// Refusal explains each state but OwnershipUnknown and OwnershipHeld.
+	// Refusal explains each state but OwnershipUnknown, OwnershipHeld and OwnershipContested.
 	Refusal error
 }
 

@@ -173,7 +173,7 @@ func (w *Watcher) refreshRecord(ctx context.Context, own claim) (*storedRecord, 
 		if len(stored.FormerClusters) > 0 {
 			ownership.FormerWriteBound = stored.writeTime.Add(bucket.MaxContactAge + bucket.WriteLifetime)
 		}
-		if ownership.Refusal == nil && w.isContested(stored.findClaim(own.Cluster)) && w.config.Bucket.IsOwner() {
+		if ownership.State == bucket.OwnershipContested && w.config.Bucket.IsOwner() {
 			return stored, nil // The previous read lasts while a peer answers or the challenge is removed.
 		}
 		w.config.Bucket.SetOwnership(ownership)
@@ -209,9 +209,10 @@ func (w *Watcher) assessRecord(stored *storedRecord, own claim) bucket.Ownership
 		return refuse(bucket.OwnershipOutdated, "%s", outdatedText)
 	case held != nil && held.Lineage != "" && held.Lineage == w.lineage.rivalLineage:
 		return refuse(bucket.OwnershipDuplicated, "%s", copyText)
-	case held == nil || held.LeaseSeconds < own.LeaseSeconds || w.isContested(held):
-		// planUpdate writes the claim, the lease that a successor must wait out, or the next step of a challenge.
-		return bucket.Ownership{}
+	case w.isContested(held):
+		return bucket.Ownership{State: bucket.OwnershipContested}
+	case held == nil || held.LeaseSeconds < own.LeaseSeconds:
+		return bucket.Ownership{} // planUpdate writes the claim, or the lease that a successor must wait out.
 	case held.WaitSeconds > 0 && w.waitStart == 0:
 		w.waitStart = clock.Now()
 	}
@@ -309,7 +310,7 @@ func (w *Watcher) CheckHealth() error {
 		return ownership.Refusal
 	case w.lastFailure != nil && !bucket.IsTransient(w.lastFailure) && !w.config.Bucket.IsOwner():
 		return fmt.Errorf("the gateway must read and write %q at the root of the bucket: %w", RecordKey, w.lastFailure)
-	case w.lineage.challenge != nil:
+	case ownership.State == bucket.OwnershipContested:
 		return fmt.Errorf("this gateway waits %v for proof that no copy of its cluster serves the prefix", challengeTimeout)
 	case ownership.State == bucket.OwnershipUnknown:
 		return fmt.Errorf("the ownership record %q has not been checked yet", RecordKey)
