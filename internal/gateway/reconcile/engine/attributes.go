@@ -257,6 +257,11 @@ func (e *Engine) describeEntry(
 	}
 	hasPredecessor := object != nil && (needsDefaults && isMarker(object) || entry.Sync.HasUnreadPredecessor)
 	if hasPredecessor {
+		var repeated protocol.AttributeMask
+		repeated, err = e.findRepeatedPermissions(ctx, object)
+		metadata.Missing |= repeated
+	}
+	if hasPredecessor && err == nil {
 		err = e.inheritUnreadPermissions(ctx, &metadata, &entry.Sync, &object.ObjectRef)
 	}
 	if err == nil && needsDefaults && metadata.Missing&protocol.SetPermissions != 0 {

@@ -332,7 +332,7 @@ func (e *Engine) sendWrite(
 		return keytable.Version{}, err
 	}
 	if source.Snapshot.Stat.Kind == model.KindDirectory && !source.NeedsMetadata && e.Permissions != nil {
-		item, err := e.describeFormerPermissions(ctx, state.Name, source)
+		item, err := e.prepareMarkerExport(ctx, state.Name, source)
 		if err != nil {
 			return keytable.Version{}, err
 		}

@@ -51,7 +51,11 @@ func (e *Engine) addKeptPermissions(ctx context.Context, upload *content.Upload,
 	if origin == nil || origin.Refusal != nil {
 		return err
 	}
-	missing := origin.Metadata.FindMissingAttributes() & protocol.SetPermissions
+	repeated, err := e.findRepeatedPermissions(ctx, origin)
+	if err != nil {
+		return err
+	}
+	missing := origin.Metadata.FindMissingAttributes()&protocol.SetPermissions | repeated
 	metadata := &namespace.Metadata{Missing: missing}
 	metadata.Kind, metadata.Attributes = e.Defaults.getAttributes(origin)
 	if err := e.inheritUnreadPermissions(ctx, metadata, &source.Sync, &origin.ObjectRef); err != nil {

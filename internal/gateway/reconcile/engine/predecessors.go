@@ -88,6 +88,8 @@ type permissionSearch struct {
 	key      string
 	newest   *bucket.Object
 	versions []model.VersionID
+	// isPartial means that the file has older versions.
+	isPartial bool
 	// maxCount replaces maxPredecessorCount. firstBatchLength versions are read together.
 	maxCount, firstBatchLength int
 	headVersion                func(context.Context, model.VersionID) (*bucket.Object, error)
@@ -120,8 +122,15 @@ func (e *Engine) inheritFromVersions(
 		if index := slices.IndexFunc(predecessors, boundary.AddVersion); index >= 0 {
 			predecessors, versions = predecessors[:index], nil
 		}
-		if missing = e.copyPermissions(metadata, missing, predecessors); missing == 0 {
-			break
+		for index, predecessor := range predecessors {
+			predecessor, err := e.removeRepeatedPermissions(ctx, search, start+index, predecessor)
+			if err != nil {
+				return err
+			}
+			missing = e.copyPermissions(metadata, missing, []*bucket.Object{predecessor})
+			if missing == 0 {
+				return nil
+			}
 		}
 	}
 	return nil

@@ -72,12 +72,9 @@ func (e *Engine) addSkippedPermissions(
 	search := &permissionSearch{
 		key: object.Key, newest: object, versions: predecessors.versions, maxCount: maxCount, firstBatchLength: 1,
 		headVersion: func(ctx context.Context, version model.VersionID) (*bucket.Object, error) {
-			skipped, err := e.headSkippedVersion(ctx, state.Key, version)
-			if request.RepeatedPermissions != nil {
-				skipped = removeRepeatedPermissions(skipped, object)
-			}
-			return skipped, err
+			return e.headSkippedVersion(ctx, state.Key, version)
 		},
+		isPartial: base.Exists() && !predecessors.hasDeleteMarker,
 	}
 	if predecessors.hasBase { // No other import reads these versions, and each round delays a popular key.
 		search.firstBatchLength = maxPredecessorBatchLength

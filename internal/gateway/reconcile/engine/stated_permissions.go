@@ -22,12 +22,31 @@ const maxExaminedVersionCount = 64
 func (e *Engine) omitRepeatedPermissions(
 	ctx context.Context, request *keytable.Import, object *bucket.Object, state keyState,
 ) error {
-	id, replaced := parseExportMetadata(object)
 	base := state.Record.GetCurrent()
-	if id == "" || !base.Exists() || base.ID == object.Version || isMarker(object) || request.Kind != model.KindFile ||
-		request.Mode != keytable.ImportAnnounced && request.Mode != keytable.ImportCurrent || version.GetActive() < 5 {
+	if !base.Exists() && !request.MayHavePredecessor || base.ID == object.Version || request.Kind != model.KindFile ||
+		request.Mode != keytable.ImportAnnounced && request.Mode != keytable.ImportCurrent {
 		return nil
 	}
+	read, err := e.findReadVersion(ctx, object)
+	if read != nil {
+		request.RepeatedPermissions = new(request.Attributes.GetPermissions())
+		request.Missing |= selectRepeatedPermissions(object, read)
+	}
+	return err
+}
+
+// canRepeatExport reports whether object, which may be nil, has an export id and is no marker.
+func canRepeatExport(object *bucket.Object) bool {
+	id, _ := parseExportMetadata(object)
+	return id != "" && !isMarker(object) && version.GetActive() >= 5
+}
+
+// findReadVersion returns the version whose metadata object passes on, or nil.
+func (e *Engine) findReadVersion(ctx context.Context, object *bucket.Object) (*bucket.Object, error) {
+	if !canRepeatExport(object) {
+		return nil, nil
+	}
+	_, replaced := parseExportMetadata(object)
 	var earlier []model.VersionID
 	isEarlier := false
 	err := e.Store.ScanHistory(ctx, object.Key, func(listed *bucket.Version) bool {
@@ -41,16 +60,62 @@ func (e *Engine) omitRepeatedPermissions(
 		earlier = append(earlier, listed.Version)
 		return len(earlier) < maxExaminedVersionCount
 	})
-	for index := 0; err == nil && index < len(earlier); index++ {
-		var read *bucket.Object
-		read, err = e.headListedObject(ctx, object.Key, earlier[index])
-		if readID, _ := parseExportMetadata(read); readID == id {
-			request.RepeatedPermissions = new(request.Attributes.GetPermissions())
-			request.Missing |= selectRepeatedPermissions(object, read)
-			break
+	if err != nil {
+		return nil, err
+	}
+	read, _, err := selectReadVersion(ctx, object, earlier,
+		func(ctx context.Context, version model.VersionID) (*bucket.Object, error) {
+			return e.headListedObject(ctx, object.Key, version)
+		})
+	return read, err
+}
+
+// selectReadVersion is findReadVersion among earlier, the versions directly below object. isKnown is false if an older
+// one can be the result.
+func selectReadVersion(
+	ctx context.Context, object *bucket.Object, earlier []model.VersionID,
+	headVersion func(context.Context, model.VersionID) (*bucket.Object, error),
+) (read *bucket.Object, isKnown bool, _ error) {
+	id, replaced := parseExportMetadata(object)
+	for index, version := range earlier {
+		if version == replaced || index == maxExaminedVersionCount {
+			return nil, true, nil
+		}
+		candidate, err := headVersion(ctx, version)
+		if candidateID, _ := parseExportMetadata(candidate); err != nil || candidateID == id {
+			return candidate, true, err
 		}
 	}
-	return err
+	return nil, false, nil
+}
+
+// findRepeatedPermissions returns the permissions that object, which may be nil, states and does not change.
+func (e *Engine) findRepeatedPermissions(ctx context.Context, object *bucket.Object) (protocol.AttributeMask, error) {
+	read, err := e.findReadVersion(ctx, object)
+	return selectRepeatedPermissions(object, read), err
+}
+
+// removeRepeatedPermissions returns object, the version at index of search or nil, without those permissions.
+func (e *Engine) removeRepeatedPermissions(
+	ctx context.Context, search *permissionSearch, index int, object *bucket.Object,
+) (*bucket.Object, error) {
+	if !canRepeatExport(object) {
+		return object, nil
+	}
+	read, isKnown, err := selectReadVersion(ctx, object, search.versions[index+1:], search.headVersion)
+	if !isKnown && search.isPartial {
+		read, err = e.findReadVersion(ctx, object)
+	}
+	repeated := selectRepeatedPermissions(object, read)
+	if repeated == 0 {
+		return object, err
+	}
+	reduced := *object
+	reduced.Metadata.User = maps.Clone(object.Metadata.User)
+	for name := range bucket.FormatPermissions(model.KindFile, model.Attributes{}, repeated) {
+		delete(reduced.Metadata.User, name)
+	}
+	return &reduced, nil
 }
 
 // selectRepeatedPermissions returns the permissions that object and other state equally, if both have one export id.
@@ -63,20 +128,6 @@ func selectRepeatedPermissions(object, other *bucket.Object) protocol.AttributeM
 	_, otherAttributes := other.GetAttributes(model.Attributes{})
 	stated := protocol.SetPermissions &^ object.Metadata.FindMissingAttributes() &^ other.Metadata.FindMissingAttributes()
 	return stated.SelectUnchanged(&attributes, &otherAttributes)
-}
-
-// removeRepeatedPermissions returns skipped, which may be nil, without the permissions that object repeats too.
-func removeRepeatedPermissions(skipped, object *bucket.Object) *bucket.Object {
-	repeated := selectRepeatedPermissions(object, skipped)
-	if repeated == 0 {
-		return skipped
-	}
-	reduced := *skipped
-	reduced.Metadata.User = maps.Clone(skipped.Metadata.User)
-	for name := range bucket.FormatPermissions(model.KindFile, model.Attributes{}, repeated) {
-		delete(reduced.Metadata.User, name)
-	}
-	return &reduced
 }
 
 // describeBuriedChange sets the BuriedChange of request, the import of object with keytable.ImportShadowed.

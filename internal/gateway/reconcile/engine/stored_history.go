@@ -69,8 +69,8 @@ func (e *Engine) FormatFormerPermissions(ctx context.Context, entry *bucketsync.
 	return strings.Join(elements, ","), err
 }
 
-// describeFormerPermissions returns the item for the export of source, a marker, to key.
-func (e *Engine) describeFormerPermissions(
+// prepareMarkerExport precedes the export of source, a marker with permissions, to key, and returns its item.
+func (e *Engine) prepareMarkerExport(
 	ctx context.Context, key string, source *namespace.ExportSource,
 ) (string, error) {
 	if origin := source.Sync.Source; origin != nil && origin.Key != key { // A move gives each key a new time.
@@ -83,6 +83,14 @@ func (e *Engine) describeFormerPermissions(
 	entry, err := e.GetSummary(ctx, directory.Location)
 	if entry == nil || entry.Stat.Inode != directory.ID {
 		return "", IgnoreStale(err)
+	}
+	if entry.Stat.PermissionSource == model.PermissionsInherited && version.GetActive() >= 5 {
+		// A new cluster lets new keys inherit from this marker, and so must this one.
+		request := &namespace.Metadata{File: directory.GetRef(), Revision: entry.Stat.Revision}
+		_, err = namespace.ExportPermissions.Call(ctx, e.Caller, directory.Location.Directory.Home(), request)
+	}
+	if err != nil {
+		return "", err
 	}
 	return e.FormatFormerPermissions(ctx, entry)
 }
