@@ -41,6 +41,9 @@ func compareSides(ctx context.Context, call systemCall, options admin.CheckOptio
 	if err == nil && len(report.PageProblems) > 0 {
 		return errors.New("evicted state is lost: put those objects back, or run duplexfs recover")
 	}
+	if err == nil && report.DifferenceCount == 0 && len(report.StoppedShards) > 0 {
+		return fmt.Errorf("shards %v have no quorum, so their unpublished writes are unknown", report.StoppedShards)
+	}
 	if err != nil || report.DifferenceCount == 0 {
 		return err
 	}

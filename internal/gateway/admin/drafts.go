@@ -54,31 +54,43 @@ func findDraftPath(ctx context.Context, paths *pathUpdater, draft *namespace.Dra
 	return EncodeEntryPath(path), err
 }
 
-// listAllDrafts returns none until the cluster acts in version 5.
-func (c *Client) listAllDrafts(ctx context.Context) ([]namespace.DraftSummary, error) {
+// listStoppedShards returns the data shards most of whose voters are known to be down.
+func (c *Client) listStoppedShards() (stopped []statemachine.ShardID) {
+	topology := c.Router.Topology()
+	for shard, placement := range topology.Shards {
+		down := slices.DeleteFunc(slices.Clone(placement.Voters), topology.IsUp)
+		if shard != int(statemachine.SystemShard) && 2*len(down) >= len(placement.Voters) {
+			stopped = append(stopped, statemachine.ShardID(shard))
+		}
+	}
+	return stopped
+}
+
+// listAllDrafts omits the shards in skipped, and returns none until the cluster acts in version 5.
+func (c *Client) listAllDrafts(ctx context.Context, skipped []statemachine.ShardID) ([]namespace.DraftSummary, error) {
 	if c.Router.Topology().GetClusterVersion() < 5 {
 		return nil, nil
 	}
 	return collectFromShards(ctx, c.Caller,
 		func(ctx context.Context, shard statemachine.ShardID) (drafts []namespace.DraftSummary, err error) {
-			for page, hasMore := (&namespace.DraftPage{}), true; hasMore; hasMore = len(page.Next) > 0 {
+			for page, hasMore := (&namespace.DraftPage{}), !slices.Contains(skipped, shard); hasMore; {
 				page, err = namespace.ListDrafts.Call(ctx, c.Caller, shard, &namespace.DraftPage{Next: page.Next})
 				if err != nil {
 					return nil, err
 				}
-				drafts = append(drafts, page.Drafts...)
+				drafts, hasMore = append(drafts, page.Drafts...), len(page.Next) > 0
 			}
 			return drafts, nil
 		})
 }
 
 // listDrafts returns the drafts of the files at or below root.
-func (c *Client) listDrafts(ctx context.Context, root string) ([]namedDraft, error) {
+func (c *Client) listDrafts(ctx context.Context, root string, skipped []statemachine.ShardID) ([]namedDraft, error) {
 	names, err := parsePath(root)
 	if err != nil {
 		return nil, err
 	}
-	summaries, err := c.listAllDrafts(ctx)
+	summaries, err := c.listAllDrafts(ctx, skipped)
 	if err != nil {
 		return nil, err
 	}
@@ -98,11 +110,11 @@ func (c *Client) listDrafts(ctx context.Context, root string) ([]namedDraft, err
 
 // awaitPublication returns those of drafts that still exist at deadline.
 func (c *Client) awaitPublication(
-	ctx context.Context, drafts []namedDraft, deadline time.Duration,
+	ctx context.Context, drafts []namedDraft, deadline time.Duration, skipped []statemachine.ShardID,
 ) ([]namedDraft, error) {
 	for len(drafts) > 0 {
 		isFinal := clock.Now() >= deadline
-		summaries, err := c.listAllDrafts(ctx)
+		summaries, err := c.listAllDrafts(ctx, skipped)
 		if err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -52,6 +53,8 @@ type CheckReport struct {
 	// is compared.
 	PageCount    int      `json:"evicted_pages"`
 	PageProblems []string `json:"page_problems,omitempty"`
+	// StoppedShards were not asked for their unpublished writes, which can belong to a file that has left them since.
+	StoppedShards []statemachine.ShardID `json:"stopped_shards,omitempty"`
 }
 
 type checker struct {
@@ -86,7 +89,8 @@ func (c *Client) Check(ctx context.Context, options CheckOptions) (*CheckReport,
 	if err != nil || len(run.report.PageProblems) > 0 {
 		return &run.report, err
 	}
-	drafts, err := c.listDrafts(ctx, options.Path)
+	run.report.StoppedShards = c.listStoppedShards()
+	drafts, err := c.listDrafts(ctx, options.Path, run.report.StoppedShards)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +119,7 @@ func (c *Client) Check(ctx context.Context, options CheckOptions) (*CheckReport,
 	if err := run.settleSuspects(ctx); err != nil {
 		return nil, err
 	}
-	if drafts, err = c.awaitPublication(ctx, drafts, draftDeadline); err != nil {
+	if drafts, err = c.awaitPublication(ctx, drafts, draftDeadline, run.report.StoppedShards); err != nil {
 		return nil, err
 	}
 	for _, draft := range drafts {

@@ -112,9 +112,9 @@ func (s *Server) serveSync(ctx context.Context, conn *rpc.Conn, request *syncReq
 // syncSavedData sets every field of reply. names are those of path.
 func (s *Server) syncSavedData(ctx context.Context, path string, names []string, reply *syncReply) error {
 	client := NewClient(s.Node.Router())
-	drafts, err := client.listDrafts(ctx, path)
+	drafts, err := client.listDrafts(ctx, path, nil)
 	if err == nil {
-		drafts, err = client.awaitPublication(ctx, drafts, clock.Now()+publicationTimeout)
+		drafts, err = client.awaitPublication(ctx, drafts, clock.Now()+publicationTimeout, nil)
 	}
 	if err == nil {
 		reply.CauseByStuckKey, err = s.Syncer.SyncPath(ctx, names, nil)

@@ -250,7 +250,12 @@ func (e *entryExporter) storeInNearestDirectory(
 func (e *entryExporter) storeConflictCopy(
 	ctx context.Context, prefix string, source *namespace.ExportSource,
 ) (*model.ObjectRef, error) {
-	stored, err := e.storeCopy(ctx, prefix, source, e.entry.ExtendedAttributes)
+	restricted := *source
+	err := e.restrictToCurrentVersion(ctx, &restricted)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := e.storeCopy(ctx, prefix, &restricted, e.entry.ExtendedAttributes)
 	if err == nil {
 		e.result.Save.ConflictKey = stored.Key
 	}
@@ -342,8 +347,8 @@ func (s *Server) hasSameBytes(
 	return isEqual, err
 }
 
-// exportMarker makes no conflict copy. If the order of the two markers is unknown, the directory gets the mode bits
-// that both have.
+// exportMarker makes no conflict copy. If the order of the two markers is unknown, the directory gets permissions
+// that expose neither.
 func (e *entryExporter) exportMarker(ctx context.Context, source *namespace.ExportSource) error {
 	for {
 		current, err := e.headRecoveredKey(ctx, e.key)
@@ -365,7 +370,7 @@ func (e *entryExporter) exportMarker(ctx context.Context, source *namespace.Expo
 	}
 }
 
-// mergePermissions restricts the marker source to the mode of current, and reports whether it must replace that.
+// mergePermissions restricts the marker source to the permissions of current, and reports whether it must replace that.
 func (e *entryExporter) mergePermissions(
 	ctx context.Context, source *namespace.ExportSource, current *bucket.Object,
 ) (bool, error) {
@@ -390,7 +395,12 @@ func (e *entryExporter) mergePermissions(
 	}
 	_, stored := current.GetAttributes(*attributes)
 	if stored.GetPermissions() != attributes.GetPermissions() {
-		attributes.Mode, e.result.Save.LossCause = intersectModes(*attributes, stored)
+		common := attributes.Intersect(stored)
+		sticky := (attributes.Mode | stored.Mode) & syscall.S_ISVTX
+		common.Mode = common.Mode&attributes.Mode&stored.Mode | sticky
+		e.result.Save.LossCause = fmt.Sprintf("the directory had %s and its marker %s; it gets %s, which exposes neither",
+			formatPermissions(*attributes), formatPermissions(stored), formatPermissions(common))
+		protocol.SetPermissions.Copy(attributes, &common)
 	}
 	return stored.GetPermissions() != attributes.GetPermissions(), nil
 }
@@ -399,8 +409,12 @@ func (e *entryExporter) mergePermissions(
 // RecoveredSave.LossCause.
 func intersectModes(surviving, stored model.Attributes) (mode uint32, lossCause string) {
 	return surviving.Mode&stored.Mode | (surviving.Mode|stored.Mode)&syscall.S_ISVTX,
-		fmt.Sprintf("the directory had %d:%d %04o and its marker %d:%d %04o; it keeps the mode bits that both have",
-			surviving.UID, surviving.GID, surviving.Mode, stored.UID, stored.GID, stored.Mode)
+		fmt.Sprintf("the directory had %s and its marker %s; it keeps the mode bits that both have",
+			formatPermissions(surviving), formatPermissions(stored))
+}
+
+func formatPermissions(attributes model.Attributes) string {
+	return fmt.Sprintf("%d:%d %04o", attributes.UID, attributes.GID, attributes.Mode)
 }
 
 func hasPermissions(marker *bucket.Object) bool {

@@ -47,6 +47,7 @@ const (
 	stepScanUndelivered
 	stepRepairMarkers
 	stepKeepOrphanedDraft
+	stepRemoveDirectoryRecords
 	stepCount
 )
 
@@ -118,6 +119,8 @@ type inspectedKey struct {
 	// LastImport and ExportedInode, the History.Inode of the record, do not depend on IsKnown either.
 	LastImport    *keytable.LastImport
 	ExportedInode model.InodeID
+	// MayHaveDirectoryRecord is that of the key's mark.
+	MayHaveDirectoryRecord bool
 }
 
 // exportOrder names an entry of a suspended shard, and the version that its export may replace.

@@ -439,8 +439,8 @@ func (z *exportResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inspectedKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Current.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Current")
@@ -474,6 +474,7 @@ func (z *inspectedKey) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ExportedInode")
 		return
 	}
+	o = msgp.AppendBool(o, z.MayHaveDirectoryRecord)
 	return
 }
 
@@ -580,6 +581,14 @@ func (z *inspectedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayHaveDirectoryRecord, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayHaveDirectoryRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -606,7 +615,7 @@ func (z *inspectedKey) Msgsize() (s int) {
 	} else {
 		s += z.LastImport.Msgsize()
 	}
-	s += z.ExportedInode.Msgsize()
+	s += z.ExportedInode.Msgsize() + msgp.BoolSize
 	return
 }
 

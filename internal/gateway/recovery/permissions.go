@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -108,8 +109,9 @@ type unstoredPermissions struct {
 	key         string
 	location    model.Location
 	permissions model.Attributes
-	// source is the version of the entry that had permissions, or nil if a chmod or chown has followed it.
-	source *model.ObjectRef
+	// source is the version of the entry, or nil. isChanged means that a chmod or chown has followed it.
+	source    *model.ObjectRef
+	isChanged bool
 	// isUnverified means that permissions are only inherited, and the older versions of key can store others.
 	isUnverified bool
 }
@@ -206,7 +208,7 @@ func (s *Server) updateRootPermissions(ctx context.Context, caller shard.Recover
 func (s *Server) storeKeyPermissions(
 	ctx context.Context, caller shard.RecoveryCaller, unstored *unstoredPermissions,
 ) error {
-	isOutdated, refusal := s.hasLaterPermissions(ctx, unstored.key, unstored.source)
+	isOutdated, refusal := s.isOutdated(ctx, unstored)
 	if refusal == nil && !isOutdated && unstored.isUnverified {
 		version := &bucket.Version{Object: bucket.Object{ObjectRef: *unstored.source}}
 		var kept admin.KeptPermissions
@@ -236,9 +238,10 @@ func (s *Server) storeKeyPermissions(
 	return storeReportRows(ctx, caller, makeExceptionRow("permissions "+unstored.key, save))
 }
 
-// hasLaterPermissions reports whether a version of key above source, which may be nil, states all permissions.
-// A shard that is behind has missed that one, and an import takes them from it.
-func (s *Server) hasLaterPermissions(ctx context.Context, key string, source *model.ObjectRef) (bool, error) {
+// isOutdated reports whether the key of unstored has been deleted since its source, and so has another file, or has a
+// later version that states all permissions. The shard has missed that one, and an import takes them from it.
+func (s *Server) isOutdated(ctx context.Context, unstored *unstoredPermissions) (bool, error) {
+	key, source := unstored.key, unstored.source
 	if source == nil || source.Key != key {
 		return false, nil
 	}
@@ -252,10 +255,11 @@ func (s *Server) hasLaterPermissions(ctx context.Context, key string, source *mo
 	}); err != nil || !hasSource {
 		return false, ignoreKeyRefusal(err)
 	}
+	isDeleted := slices.ContainsFunc(later, func(version bucket.Version) bool { return version.IsDeleteMarker })
+	if isDeleted || unstored.isChanged {
+		return isDeleted, nil
+	}
 	for _, version := range later {
-		if version.IsDeleteMarker {
-			break
-		}
 		if err := s.FetchMetadata(ctx, &version); ignoreKeyRefusal(err) != nil {
 			return false, err
 		} else if version.Metadata.FindMissingAttributes()&protocol.SetPermissions == 0 {
@@ -316,11 +320,39 @@ func (e *entryExporter) protectReplacement(ctx context.Context, source *namespac
 	if kept != nil {
 		permissions.Mode &= kept.Mode
 	}
-	unstored := &unstoredPermissions{key: e.key, location: e.order.Location, permissions: permissions}
-	if source.Sync.PermissionChange == nil {
-		unstored.source = source.Sync.Source
+	unstored := &unstoredPermissions{
+		key: e.key, location: e.order.Location, permissions: permissions, source: source.Sync.Source,
+		isChanged: source.Sync.PermissionChange != nil,
 	}
 	return e.storeKeyPermissions(ctx, e.caller, unstored)
+}
+
+// restrictToCurrentVersion removes from source, a conflict copy, the access that the version with its name denies. An
+// export with another owner can be that of a later chown, which no survivor has seen.
+func (e *entryExporter) restrictToCurrentVersion(ctx context.Context, source *namespace.ExportSource) error {
+	attributes := &source.Snapshot.Stat.Attributes
+	if source.NeedsMetadata || source.Snapshot.Stat.Kind != model.KindFile {
+		return nil
+	}
+	current, err := e.headRecoveredKey(ctx, e.key)
+	if err != nil || current.Version == "" || current.Refusal != nil {
+		return ignoreKeyRefusal(err)
+	}
+	kind, winner := current.GetAttributes(*attributes)
+	version := &bucket.Version{Object: *current}
+	if missing := admin.FindMissingPermissions(version); missing != 0 {
+		var kept admin.KeptPermissions
+		kept, err = e.FindKeptPermissions(ctx, version, missing)
+		(missing &^ kept.Missing).Copy(&winner, &kept.Attributes)
+	}
+	if kind != model.KindFile {
+		return ignoreKeyRefusal(err)
+	}
+	attributes.RestrictMode(winner)
+	if winner.UID != attributes.UID && engine.DescribeExport(current).ID != "" && attributes.Mode&0o044 != 0o044 {
+		attributes.UID = 0
+	}
+	return ignoreKeyRefusal(err)
 }
 
 // ignoreKeyRefusal also ignores a version that has expired.

@@ -147,6 +147,7 @@ func Run(ctx context.Context, c *admin.Client, options Options) error {
 		{"exporting saves", true, func() error { return exports.exportSaves(ctx) }},
 		{"exporting deletes", true, func() error { return exports.deleteObsolete(ctx) }},
 		{"storing permissions", true, func() error { return exports.storePermissions(ctx) }},
+		{"removing directory records", true, func() error { return exports.removeDirectoryRecords(ctx) }},
 		{"recording the exports", true, func() error { return exports.recordExportedSaves(ctx) }},
 		{"removing pointers", true, func() error { return run.removePointers(ctx) }},
 		{"storing the report", true, func() error { return run.storeExportReport(ctx, &exports.report, report.Report) }},

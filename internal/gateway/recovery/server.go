@@ -99,6 +99,8 @@ func (s *Server) serveRecovery(ctx context.Context, conn *rpc.Conn, request *rec
 		reply.Undeleted, err = s.deleteVersions(ctx, request.Obsolete)
 	case step == stepStorePermissions:
 		reply.PermissionOrders, err = s.runPermissionOrders(ctx, caller, request.PermissionOrders)
+	case step == stepRemoveDirectoryRecords:
+		err = s.removeDirectoryRecords(ctx, request.Keys)
 	case step == stepStoreReport:
 		err = storeReportRows(ctx, caller, request.Rows...)
 	case step == stepReadReport:
@@ -181,6 +183,7 @@ func (s *Server) inspectKeys(ctx context.Context, leader *shard.Leader, names []
 		for index, name := range names {
 			keys[index].Current.Key, records[name] = name, keytable.InspectRecord(view, name)
 			keys[index].LastImport = keytable.InspectLastImport(view, name)
+			keys[index].MayHaveDirectoryRecord = records[name].Mark != nil && records[name].Mark.MayHaveDirectoryRecord
 			if history := records[name].History; history != nil {
 				keys[index].ExportedInode = history.Inode
 			}
