@@ -110,10 +110,11 @@ func runServices(
 		Load: meter, NFS: nfsServer, LeaseDuration: config.LeaseDuration,
 	}
 	recoveryServer := &recovery.Server{Server: adminServer}
+	peers := admin.OwnershipPeers{Node: node}
 	adminServer.Ownership = ownership.NewWatcher(ownership.Config{
-		Bucket: client, AwaitClusterID: node.AwaitClusterID, CheckRemoval: recoveryServer.CheckRemoval,
+		Bucket: client, AwaitClusterID: peers.AwaitClusterID, CheckRemoval: recoveryServer.CheckRemoval,
 		Address: node.Address(), LeaseDuration: config.LeaseDuration, KeepDrafts: adminServer.KeepDrafts,
-		Peers: admin.OwnershipPeers{Node: node}, DataDirectory: node.DataDirectory(),
+		Peers: peers, DataDirectory: node.DataDirectory(),
 		HasGrown: func() bool { return len(node.Router().Topology().Members) > 1 },
 	})
 	adminServer.Register()

@@ -2,14 +2,19 @@ package admin
 
 import (
 	"context"
+	"time"
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/status"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
+
+const topologyPollInterval = 10 * time.Millisecond
 
 // lineageMethod fails with status.NotFound unless the gateway has the lineage. No record has one before cluster
 // version 5.
@@ -24,6 +29,20 @@ func (s *Server) serveLineage(_ context.Context, _ *rpc.Conn, request *lineageRe
 
 // OwnershipPeers implements ownership.Peers.
 type OwnershipPeers struct{ Node *shard.Node }
+
+// AwaitClusterID also waits until the gateway acts in the version of its cluster. The first claim then has a lineage,
+// and no second version of the record has to follow it.
+func (p OwnershipPeers) AwaitClusterID(ctx context.Context) (uint64, error) {
+	id, err := p.Node.AwaitClusterID(ctx)
+	for err == nil {
+		topology := p.Node.Router().Topology()
+		if topology.Version != 0 && topology.GetClusterVersion() <= version.GetActive() {
+			break
+		}
+		err = clock.Sleep(ctx, topologyPollInterval)
+	}
+	return id, err
+}
 
 // HasLineage returns at the first gateway that has token, so that a dead one delays no start.
 func (p OwnershipPeers) HasLineage(ctx context.Context, token string) bool {
