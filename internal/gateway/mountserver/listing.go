@@ -2,6 +2,8 @@ package mountserver
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,7 +64,11 @@ func (c *call) readDirectory(
 		if err != nil {
 			return nil, err
 		}
+		earlier := reply
 		reply, err = c.readSharedPage(ctx, query)
+		if err == nil && earlier != nil && request.CheckBucket {
+			reply, err = c.checkVanishedDirectories(ctx, query, earlier, reply)
+		}
 	}
 	for status.Is(err, status.Unlisted) {
 		query.Request.Limit = min(query.Request.Limit, namespace.MaxScanLength) // each entry can cost a HEAD
@@ -79,6 +85,43 @@ func (c *call) readDirectory(
 		err = c.term.recalls.awaitRecalls(ctx, model.Location{Directory: request.Directory})
 	}
 	return reply, err
+}
+
+// checkVanishedDirectories returns page, or a later one if it lacks a subdirectory of earlier, the same page before a
+// comparison with the bucket. That takes a prefix with new keys for unchanged while its emptied directory still exists,
+// and the periodic prune can follow.
+func (c *call) checkVanishedDirectories(
+	ctx context.Context, query namespace.DirectoryQuery, earlier, page *protocol.ReadDirectoryReply,
+) (*protocol.ReadDirectoryReply, error) {
+	unchecked, err := listSubdirectories(earlier)
+	for err == nil {
+		var listed map[string]bool
+		listed, err = listSubdirectories(page)
+		vanished := slices.DeleteFunc(slices.Collect(maps.Keys(unchecked)), func(name string) bool { return listed[name] })
+		if err != nil || len(vanished) == 0 {
+			break
+		}
+		maps.DeleteFunc(unchecked, func(name string, _ bool) bool { return !listed[name] })
+		err = c.checkListedNames(ctx, query.Request.Directory, vanished)
+		if err == nil {
+			page, err = c.readSharedPage(ctx, query)
+		}
+	}
+	return page, err
+}
+
+func listSubdirectories(page *protocol.ReadDirectoryReply) (map[string]bool, error) {
+	page, err := page.Decompress()
+	if err != nil {
+		return nil, err
+	}
+	names := map[string]bool{}
+	for _, entry := range page.Entries {
+		if entry.Kind == model.KindDirectory {
+			names[entry.Name] = true
+		}
+	}
+	return names, nil
 }
 
 func (c *call) readSharedPage(
