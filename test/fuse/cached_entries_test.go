@@ -145,3 +145,14 @@ for _ in range(200):
 	mayTrace := caller.CheckTracing() == nil || caller.MayTraceCallers()
 	require.Equal(t, mayTrace, countLookups("inner") < 100)
 }
+
+func TestOldPathOfARingEndsWithTheRenameThatBeatsThisHostsOwn(t *testing.T) {
+	skipWithoutRings(t)
+	e2e.StartDistantCluster(t).RunPython(ringDefinitions + `
+ring = Ring()
+def use_path(path):
+    result = ring.submit_request(18, -100, buffer=ctypes.create_string_buffer(path.encode()))  # IORING_OP_OPENAT
+    if result < 0:
+        raise OSError(-result, path)
+` + racingDirectoryRenames)
+}

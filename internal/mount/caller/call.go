@@ -186,6 +186,17 @@ func (c *Call) ResolvesPath() bool {
 	return false
 }
 
+// HasOnlyDescriptor reports whether c, which needs the attributes of a directory, is known to name that by a descriptor.
+// It requires that ResolvesPath is false.
+func (c *Call) HasOnlyDescriptor() bool {
+	switch c.number {
+	case unix.SYS_FCHDIR, unix.SYS_GETDENTS64, unix.SYS_FCHMOD, unix.SYS_FCHOWN, unix.SYS_UTIMENSAT, unix.SYS_LSEEK,
+		unix.SYS_FGETXATTR, unix.SYS_FSETXATTR, unix.SYS_FLISTXATTR, unix.SYS_FREMOVEXATTR:
+		return true
+	}
+	return c.IsStat()
+}
+
 // IsRename reports whether c is a rename in any of its forms.
 func (c *Call) IsRename() bool {
 	return c.number == unix.SYS_RENAMEAT || c.number == unix.SYS_RENAMEAT2 ||

@@ -193,7 +193,8 @@ func (s *server) refusesWalk(id uint64, thread caller.Thread) bool {
 		return false
 	}
 	call := thread.ReadCall()
-	if !call.ResolvesPath() {
+	// A call with a descriptor is not repeated, so an unidentified one fails only while the entry is known to be valid.
+	if !call.ResolvesPath() && (!entry.mayBeValid() || call.HasOnlyDescriptor() && !thread.IsRingWorker()) {
 		return false
 	}
 	s.mutex.Lock()
