@@ -13,7 +13,6 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
@@ -88,20 +87,23 @@ run_threads(*[lambda index=index: require_equal(get_errno(os.open, str(index), o
 	f.WaitUntil(func() error { return f.Hosts[0].WriteFile("after", nil) })
 }
 
-func TestKnownBugTimeoutsInOneDirectoryAddUpWithoutTheBucket(t *testing.T) {
+// With a whole timeout of 2 s for each call, either kind would need over 120 s.
+func TestTimeoutsOfCallsInOneDirectoryDoNotAddUpWithoutTheBucket(t *testing.T) {
 	f, _ := e2e.StartClusterWithShortTimeout(t, e2e.LongLease)
+	f.WaitUntil(func() error {
+		_, err := f.Hosts[0].TryScript("for index in {0..59}; do echo text > old-$index; done")
+		return err
+	})
 	program := f.StartSuspendedPython(`
 suspend_program()
-start_time = time.monotonic()
-run_threads(*[lambda index=index: get_errno(os.mkdir, str(index)) for index in range(8)])
-assert time.monotonic() - start_time < 12, "the timeouts add up"`)
+for change, prefix in ((os.mkdir, "new"), (os.unlink, "old")):
+    run_threads(*[lambda index=index: require_equal(get_errno(change, f"{prefix}-{index}"), errno.EIO)
+        for index in range(60)])`)
 	f.ApplyToGateways(control.Rule{Action: control.Disconnect})
 	f.WaitForClusterProblem("has no contact")
-	violation := program.FinishScript()
-	if f.SetStoreFaults(control.Faults{}); violation != nil {
-		require.ErrorContains(t, violation, "the timeouts add up")
-	}
-	devclustertest.LogViolation(t, "outages/12", violation)
+	require.NoError(t, program.FinishScript())
+	f.SetStoreFaults(control.Faults{})
+	f.WaitUntil(func() error { return f.Hosts[0].WriteFile("after", nil) })
 }
 
 // writeUntilTimeout writes block to a new file blockCount times, of which the last has timed out.

@@ -22,6 +22,8 @@ type TraceRequest struct {
 	Files []model.FileRef
 	// Epoch, if not 0, also renews all locks and queued requests of that lease on Shard.
 	Epoch model.LeaseEpoch
+	// AwaitsBucket delays the reply while Shard accepts no change, because it has no contact with the bucket.
+	AwaitsBucket bool
 }
 
 func (r *TraceRequest) GetShard() statemachine.ShardID { return r.Shard }

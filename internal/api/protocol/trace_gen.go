@@ -153,8 +153,8 @@ func (z *TraceReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TraceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
 	for za0001 := range z.Files {
@@ -169,6 +169,7 @@ func (z *TraceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
+	o = msgp.AppendBool(o, z.AwaitsBucket)
 	return
 }
 
@@ -222,6 +223,14 @@ func (z *TraceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AwaitsBucket, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitsBucket")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -240,6 +249,6 @@ func (z *TraceRequest) Msgsize() (s int) {
 	for za0001 := range z.Files {
 		s += z.Files[za0001].Msgsize()
 	}
-	s += z.Epoch.Msgsize()
+	s += z.Epoch.Msgsize() + msgp.BoolSize
 	return
 }

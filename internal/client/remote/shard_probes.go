@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -13,42 +14,61 @@ import (
 // minProbeWait is how long a shard must have ignored a probe to count as unavailable.
 const minProbeWait = time.Second
 
-// shardProbe is a query without work, which is repeated until its shard answers. Any answer ends it,
-// so a shard that is only slow does not stay unavailable.
+// shardProbe is a query without work, which is repeated until its shard answers, and then until that has contact with
+// the bucket. Any answer ends each step, so a shard that is only slow does not stay unavailable.
 type shardProbe struct {
-	startTime time.Duration
-	answered  chan struct{}
+	startTime          time.Duration
+	answered, admitted chan struct{}
+	// hasQueryTimeout means that a call that changes nothing has timed out, so such calls need the bucket too.
+	hasQueryTimeout atomic.Bool
 }
 
-// StartShardProbe starts a probe of the shard that has the entries of directory, unless one is outstanding.
-func (c *Client) StartShardProbe(directory model.InodeID) {
-	shard, probe := directory.Home(), &shardProbe{clock.Now(), make(chan struct{})}
-	if _, isOutstanding := c.shardProbes.LoadOrStore(shard, probe); isOutstanding {
+// StartShardProbe follows a timeout in directory. It starts a probe of the shard that has its entries, unless one is
+// outstanding.
+func (c *Client) StartShardProbe(directory model.InodeID, isQuery bool) {
+	shard := directory.Home()
+	probe := &shardProbe{startTime: clock.Now(), answered: make(chan struct{}), admitted: make(chan struct{})}
+	stored, isOutstanding := c.shardProbes.LoadOrStore(shard, probe)
+	if isQuery {
+		stored.(*shardProbe).hasQueryTimeout.Store(true)
+	}
+	if isOutstanding {
 		return
 	}
 	go func() {
-		defer close(probe.answered)
+		defer close(probe.admitted)
 		defer c.shardProbes.Delete(shard)
-		for {
-			_, err := Call(c.ctx, c, mountrpc.TraceFiles, &protocol.TraceRequest{Shard: shard})
-			if !status.Is(err, status.Unavailable) || clock.Sleep(c.ctx, RetryDelay) != nil {
-				return
-			}
-		}
+		c.repeatProbe(&protocol.TraceRequest{Shard: shard})
+		close(probe.answered)
+		c.repeatProbe(&protocol.TraceRequest{Shard: shard, AwaitsBucket: true})
 	}()
 }
 
+func (c *Client) repeatProbe(request *protocol.TraceRequest) {
+	for {
+		_, err := Call(c.ctx, c, mountrpc.TraceFiles, request)
+		if !status.Is(err, status.Unavailable) || clock.Sleep(c.ctx, RetryDelay) != nil {
+			return
+		}
+	}
+}
+
 // AwaitShardProbe fails if the shard of directory leaves a probe unanswered for timeout, and for minProbeWait in all.
-func (c *Client) AwaitShardProbe(directory model.InodeID, timeout time.Duration) error {
+func (c *Client) AwaitShardProbe(directory model.InodeID, isQuery bool, timeout time.Duration) error {
 	stored, isOutstanding := c.shardProbes.Load(directory.Home())
 	if !isOutstanding {
 		return nil
 	}
 	probe := stored.(*shardProbe)
+	done := probe.admitted
+	if isQuery && !probe.hasQueryTimeout.Load() {
+		done = probe.answered
+	}
 	select {
-	case <-probe.answered:
+	case <-done:
 		return nil
 	case <-time.After(max(timeout, probe.startTime+minProbeWait-clock.Now())):
-		return status.Errorf(status.Unavailable, "shard %d has not answered since a call timed out", directory.Home())
+		return status.Errorf(status.Unavailable,
+			"shard %d has not answered, or has had no contact with the bucket, since a call timed out", directory.Home())
 	}
 }

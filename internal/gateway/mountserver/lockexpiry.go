@@ -117,6 +117,12 @@ func (c *call) traceFiles(ctx context.Context, request *protocol.TraceRequest) (
 		return nil, status.Errorf(status.InvalidArgument, "the request names %d files; the limit is %d", count,
 			protocol.MaxTraceLength)
 	}
+	if request.AwaitsBucket {
+		err := c.Syncer.Admit(ctx, request.Shard)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if request.Epoch != 0 && !c.term.locks.extendLocks(request.Epoch, c.identity.Name) {
 		return nil, status.Errorf(status.Unavailable, "the locks of lease epoch %d are expiring", request.Epoch)
 	}

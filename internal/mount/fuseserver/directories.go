@@ -53,7 +53,7 @@ func (s *server) runAtName(
 ) error {
 	for count := 0; ; count++ {
 		location := s.makeLocation(parent, name)
-		err := s.runQueuedCall(parent, location, func() error { return operate(location) })
+		err := s.runQueuedCall(parent, location, creator == nil, func() error { return operate(location) })
 		if !status.Is(err, status.Stale) && !isRootRefused(parent, err) || count == maxSuccessorCount {
 			return err
 		}
@@ -75,7 +75,7 @@ func (s *server) lookupStat(location model.Location) (model.Stat, error) {
 // getDirectoryStat returns the last known attributes while the directory is pruned.
 func (s *server) getDirectoryStat(target *nodeView, thread caller.Thread) (model.Stat, error) {
 	var stat model.Stat
-	err := s.runQueuedCall(target.id, target.ref.Location, func() (err error) {
+	err := s.runQueuedCall(target.id, target.ref.Location, true, func() (err error) {
 		stat, err = s.lookupStat(target.ref.Location) // Only a lookup renews the lease.
 		return err
 	})

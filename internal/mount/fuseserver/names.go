@@ -141,11 +141,13 @@ func (s *server) removeName(header *fuse.InHeader, name string, isDirectory bool
 		return code
 	}
 	location := s.makeLocation(header.NodeId, name)
-	err := s.removeEntryAt(header, location, isDirectory)
-	if plain, isFound := s.findPlainName(location, err); isFound {
-		err = s.removeEntryAt(header, plain, isDirectory)
-	}
-	return s.convertError(err)
+	return s.convertError(s.runQueuedCall(header.NodeId, location, false, func() error {
+		err := s.removeEntryAt(header, location, isDirectory)
+		if plain, isFound := s.findPlainName(location, err); isFound {
+			return s.removeEntryAt(header, plain, isDirectory)
+		}
+		return err
+	}))
 }
 
 func (s *server) removeEntryAt(header *fuse.InHeader, location model.Location, isDirectory bool) error {

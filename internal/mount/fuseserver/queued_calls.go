@@ -10,7 +10,7 @@ import (
 
 // The kernel runs the changes of a directory one after another, and does not say how long a call has waited. So a
 // request that directly follows a timeout in its directory gets no timeout of its own while the host has no lease,
-// or its shard has not answered since.
+// or its shard has not answered since, or lacks the contact with the bucket that the request needs.
 
 const (
 	// queuedCallWindow is the time after a timeout in which a request counts as having waited for it.
@@ -19,18 +19,18 @@ const (
 )
 
 // runQueuedCall runs operate, a request for location under the lock of the directory node parent, unless that has
-// already waited too long.
-func (s *server) runQueuedCall(parent uint64, location model.Location, operate func() error) (err error) {
+// already waited too long. isQuery means that it changes nothing.
+func (s *server) runQueuedCall(parent uint64, location model.Location, isQuery bool, operate func() error) (err error) {
 	if s.isQueuedCall(parent) {
 		if err = s.remote.AwaitContact(queuedCallTimeout); err == nil {
-			err = s.remote.AwaitShardProbe(location.Directory, queuedCallTimeout)
+			err = s.remote.AwaitShardProbe(location.Directory, isQuery, queuedCallTimeout)
 		}
 	}
 	if err == nil {
 		err = operate()
 	}
 	if status.Is(err, status.Unavailable) {
-		s.remote.StartShardProbe(location.Directory)
+		s.remote.StartShardProbe(location.Directory, isQuery)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if directory := s.nodes[parent]; directory != nil {
