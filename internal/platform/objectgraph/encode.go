@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unique"
 	"unsafe"
 
@@ -21,6 +22,8 @@ var ErrBusy = errors.New("work is in progress")
 
 // map16Prefix starts a MessagePack map whose length is the next two bytes.
 const map16Prefix = 0xde
+
+var emptyStruct = []byte{map16Prefix, 0, 0}
 
 // optionalKeyBase exceeds the length of any struct. The key of an optional field is the complement of it plus the
 // name's index, which a build without that rule takes for a later field of a tuple, and skips.
@@ -167,15 +170,21 @@ func (e *encoder) appendFields(value reflect.Value, declaration *layout) {
 		}
 	}
 	headerOffset, count := len(e.data), uint16(0)
-	e.data = append(e.data, map16Prefix, 0, 0)
+	e.data = append(e.data, emptyStruct...)
 	for index := 0; index < len(declaration.fields) && e.err == nil; index++ {
 		next := &declaration.fields[index]
 		switch {
 		case next.rule == ruleDrop, next.rule == ruleLock, next.rule != ruleDescriptor && next.isZero(value):
 		case next.isCopied():
+			keyOffset := len(e.data)
 			e.appendKey(declaration, index)
+			valueOffset := len(e.data)
 			e.appendValue(next.locate(value))
-			count++
+			if next.hasSynchronization && bytes.Equal(e.data[valueOffset:], emptyStruct) {
+				e.data = e.data[:keyOffset]
+			} else {
+				count++
+			}
 		case next.rule == ruleDescriptor:
 			e.appendKey(declaration, index)
 			e.appendDescriptor(int(next.locate(value).Int()))
@@ -226,8 +235,17 @@ func (e *encoder) appendDescriptor(descriptor int) {
 
 var zeroBytes [1024]byte
 
-// isZero compares memory, which is ten times as fast as reflection. It is false for a field that exceeds zeroBytes.
+// isZero compares memory, which is ten times as fast as reflection. It is false for a field that exceeds zeroBytes,
+// and for a struct that another goroutine can change until its mutex is locked.
 func (f *field) isZero(parent reflect.Value) bool {
+	switch {
+	case f.hasSynchronization:
+		return false
+	case f.isAtomic && f.Type.Size() == 4:
+		return atomic.LoadUint32((*uint32)(f.getAddress(parent))) == 0
+	case f.isAtomic && f.Type.Size() == 8:
+		return atomic.LoadUint64((*uint64)(f.getAddress(parent))) == 0
+	}
 	return bytes.HasPrefix(zeroBytes[:], unsafe.Slice((*byte)(f.getAddress(parent)), f.Type.Size()))
 }
 

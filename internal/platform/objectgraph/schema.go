@@ -77,6 +77,8 @@ type field struct {
 	reflect.StructField
 	// rule is "" if the declaration is missing.
 	rule rule
+	// isAtomic means that its type is. hasSynchronization means that it is a copied struct with a mutex or an atomic.
+	isAtomic, hasSynchronization bool
 }
 
 func (f *field) isCopied() bool { return f.rule == ruleKeep || f.rule == ruleOptional }
@@ -131,6 +133,8 @@ func (s *Schema) getLayout(structType reflect.Type) *layout {
 		} else if added.isTuple {
 			next.rule = cmp.Or(next.rule, ruleKeep)
 		}
+		next.isAtomic = isAtomic(next.Type)
+		next.hasSynchronization = next.isCopied() && !next.isAtomic && containsSynchronization(next.Type)
 		added.fields, added.indexByName[next.Name] = append(added.fields, next), index
 	}
 	s.layouts.Store(structType, added)
@@ -139,6 +143,18 @@ func (s *Schema) getLayout(structType reflect.Type) *layout {
 
 // isAtomic reports whether values of t are copied by their methods Load and Store.
 func isAtomic(t reflect.Type) bool { return t.PkgPath() == "sync/atomic" }
+
+func containsSynchronization(t reflect.Type) bool {
+	if t == mutexType || isAtomic(t) {
+		return true
+	}
+	for index := 0; t.Kind() == reflect.Struct && index < t.NumField(); index++ {
+		if containsSynchronization(t.Field(index).Type) {
+			return true
+		}
+	}
+	return false
+}
 
 func loadAtomic(value reflect.Value) reflect.Value {
 	return value.Addr().MethodByName("Load").Call(nil)[0]
