@@ -555,6 +555,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [After a save, Samba granted an exclusive open beside an open reader](bugs/samba-share-mode-after-a-save.md)
 - [A process's own truncation was undone](bugs/save-undid-own-truncation.md)
 - [A strict listing omitted a prefix that was pruned during it](bugs/strict-listing-beside-a-prune.md)
+- [A takeover read nested structs without their locks](bugs/takeover-read-without-a-lock.md)
 - [A --prefix host lost its edit of a file that was moved out](bugs/save-after-leaving-prefix.md)
 - [Saves vanished after `rm` of their conflict copy](bugs/save-after-removed-copy.md)
 - [`close` spun for 60 s and lost the edit](bugs/save-after-vanished-directory.md)

@@ -12,4 +12,5 @@ It costs a lock one request for each writable mapping of another file in its pro
 with over 32 such mappings got none, so that the cost had a bound, and `SIGBUS` instead. A slower lock is the lesser harm
 (`TestLockOnAnotherFileExtendsEachOfManyWritableMappings`).
 
-**Impossible:** a mapping of which no page was ever used. `mmap` sends no request, so the mount could learn of it only by reading all mappings of each locker at each lock.
+A mapping of which no page was ever used is unknown, because `mmap` sends no request. This entry called that case impossible, but a lock on a whole file now
+[covers each idle descriptor](kernel-size-after-lock.md#the-first-use-at-the-old-end-under-a-lock-on-another-file) that can have one.

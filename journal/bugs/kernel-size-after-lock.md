@@ -14,3 +14,18 @@
   Raising only the kernel's size at the grant would make `sendfile` ask, but would also expose zeros beyond the end to the mappings of threads without a lock.
 - **Cost:** two notifications for each advance, and for a shorter revision a listing of the caller's descriptors and one GETATTR. The time was not measured.
 - **Tests:** `TestCallsWithoutGetattrUseTheSizeOfTheLockedRevision`, `TestFirstUseUnderAnotherFilesLockHasTheNewSize`, `TestMappedStoreBeyondTheOldSizeIsSaved`, `TestSizeUnderLockIsExactBesideOtherThreadsLocks`, `TestCachedReadUnderLockReachesTheEndOfAGrowingFile`.
+
+## The first use at the old end, under a lock on another file
+
+- **Symptom:** `sendfile` from an idle `O_RDWR` descriptor copied nothing, and a mapping of which no page had been used raised `SIGBUS`, although the lock's previous holder had extended the file.
+- **Fix:** a lock on a whole file [raises the kernel's size](fault-beyond-the-old-end.md) for each such descriptor of its process that has no unsaved changes and no lock of its own. The handle stays until it is used.
+- **Cost:** one round trip for that lock, with a request for each descriptor. A lock and an unlock at a round trip of 1 ms, in three alternating runs of a first version on a loaded machine:
+
+  | Other `O_RDWR` descriptors | Before | After |
+  |---|---|---|
+  | 0 | 6.9, 4.4, 4.2 ms | 5.2, 4.4, 5.4 ms |
+  | 1 | 9.8, 4.4, 5.0 ms | 7.0, 6.5, 8.5 ms |
+  | 200 | 8.0, 4.8, 5.0 ms | 13.2, 12.9, 14.5 ms |
+
+- **Open:** a lock on a part of a file does not do that, because SQLite takes several for each transaction. Nor is it done for a descriptor that uses the page cache, as before Linux 6.6.
+- **Tests:** `TestFirstUseAtTheOldEndFollowsALockFile`, and `test/known/kernel_cache_test.go` for the rest.

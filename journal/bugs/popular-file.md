@@ -16,6 +16,7 @@ call continues. It reuses an answer only for the same thread, name and arguments
 The runs alternated, on 4 cores of a loaded machine. An earlier run of the fix beside other tests had 503 opens/s and 2.88 s.
 
 **Open.** The kernel still wakes the waiters in no order, so no bound holds. Only one node for all readers avoids that, as with shared opens. A mount that is not root cannot read the call, and gains nothing.
+`TestKnownBugOpensOfAPopularFileRepeatTheirLookups` counted 18 to 20 lookups for each open of 32 processes.
 
 **A queue in the mount failed.** It answered the lookups of one open of a name at a time, in order, and released all
 after 5 ms without progress. 64 processes opened one file for 6 s, on four cores of a loaded machine.

@@ -7,6 +7,7 @@
 - **Failed attempt:** shortening only lookups and changes. The kernel also asks for the attributes of the directory under its lock.
 - **Second fix,** for a shard that is unavailable while the lease is valid: a timeout starts a probe of its shard, which lasts until any answer. While that has been outstanding for 1 s, such a request fails too.
   A probe with a short timeout of its own was rejected: each failure renews the 1 s, so a busy directory would fail every call for as long as a loaded cluster answers slower than that.
-- **Open:** timeouts still add up while only the bucket is unavailable. Many requests need no bucket, and the mount cannot tell which, so a probe of it would fail those too.
+- **Third fix,** for an outage of the bucket alone: the probe then waits until its shard accepts changes again, and a queued change fails meanwhile. Many lookups need no bucket, so those fail only after one has timed out on that shard.
+  Removals had no such rule at all, and now follow the same one.
 - **Cost:** a program that repeats a call at once gets its later errors sooner.
-- **Tests:** `TestTimeoutsOfCallsInOneDirectoryDoNotAddUp`, `TestTimeoutsOfCallsInOneDirectoryDoNotAddUpUnderAValidLease`, `TestKnownBugTimeoutsInOneDirectoryAddUpWithoutTheBucket`.
+- **Tests:** `TestTimeoutsOfCallsInOneDirectoryDoNotAddUp`, `TestTimeoutsOfCallsInOneDirectoryDoNotAddUpUnderAValidLease`, `TestTimeoutsOfCallsInOneDirectoryDoNotAddUpWithoutTheBucket`.

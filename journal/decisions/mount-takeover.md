@@ -67,9 +67,7 @@ of the process that serves: the old one cannot continue, because the new one may
 
 ## Open
 
-The race detector reports the encoder's test of a whole nested struct for zero, which precedes the lock of that struct's
-mutex. In the 14 reports of one run, the struct was a lease's lock table or a file's node. By reading, neither can change between
-zero and not zero while no request runs.
+The race detector's reports in the encoder [are fixed](../bugs/takeover-read-without-a-lock.md).
 
 The pending walk after a directory's move, and the host's
 second report of a queued check, are dropped. Nothing yet decodes a state that a released build has written, because there is none.

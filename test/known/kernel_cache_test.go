@@ -17,11 +17,27 @@ run_threads(lambda: mapping[0])
 print(mapping[:].decode())`))
 }
 
-func TestKnownSendfileAtTheOldEndMissesAnotherFilesLock(t *testing.T) {
+func TestKnownSendfileAtTheOldEndMissesAPartialLockOnAnotherFile(t *testing.T) {
 	devclustertest.ExpectViolation(t, "mount/02 with a separate lock file", e2e.UseSharedCluster(t).FindViolation("new", `
 write_file(remote + "table", b"")
 descriptor = os.open(local + "table", os.O_RDWR)
 write_file(remote + "table", b"new")
-fcntl.flock(os.open(local + "table.lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+fcntl.lockf(os.open(local + "table.lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX, 1)
 print(send_file(descriptor).decode())`))
+}
+
+func TestKnownBugUnusedMappingEndsAtItsOldSizeUnderAPartialLockOnAnotherFile(t *testing.T) {
+	devclustertest.ExpectViolation(t, "fault beyond the old end", e2e.UseSharedCluster(t).FindViolation("0", `
+import ctypes
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_size_t
+
+def read_second_page():
+    write_file(remote + "table", b"old")
+    address = libc.mmap(None, 8192, mmap.PROT_READ, mmap.MAP_SHARED, os.open(local + "table", os.O_RDWR), 0)
+    write_file(remote + "table", b"n" * 8192)
+    fcntl.lockf(os.open(local + "table.lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX, 1)
+    require_equal(ctypes.string_at(address + 4096, 1), b"n")
+
+print(os.waitpid(start_process(read_second_page), 0)[1])`))
 }

@@ -111,6 +111,9 @@ func (s *server) addDescription(added *description, out *fuse.OpenOut) {
 	if added.isDirect && added.isWritable() && added.flags&syscall.O_APPEND != 0 {
 		s.appenders.add(added.file, added)
 	}
+	if added.isDirect && added.flags&syscall.O_ACCMODE == syscall.O_RDWR {
+		s.editors.add(added.file, added)
+	}
 	if target.pages.isCached {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
@@ -177,6 +180,7 @@ func (s *server) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	delete(s.descriptions, input.Fh)
 	s.mappers.remove(released.file, released)
 	s.appenders.remove(released.file, released)
+	s.editors.remove(released.file, released)
 	target := released.node
 	target.descriptions = removeItem(target.descriptions, released)
 	if target.shown != nil && target.shown.file == released.file {

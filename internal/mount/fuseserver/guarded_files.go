@@ -58,20 +58,16 @@ func (s *server) refreshGuardedFiles(locker session.Caller, locked *node, lock m
 		s.announceContent(target, caller.Thread(locker.Task), (*node).lacksAdvance)
 	}
 	if !s.config.SharesOpens {
-		s.extendMappings(locker, locked, lock.IsEntire(model.LockExclusive))
+		s.extendMappings(locker, locked, lock)
 	}
 }
 
 // extendMappings gives the kernel the size that each writable mapping of locker, other than of the file of locked, will
 // have at its first use. A fault beyond the kernel's size raises SIGBUS without a request. The handles stay, since the
-// lock may not guard them, and a read beyond their end lowers that size again. With includesAppenders it does the same
-// for O_APPEND, after which the kernel sets the file position from its own size. It requires s.mutex, and releases it
+// lock may not guard them, and a read beyond their end lowers that size again. It requires s.mutex, and releases it
 // meanwhile.
-func (s *server) extendMappings(locker session.Caller, locked *node, includesAppenders bool) {
-	mappers := slices.Collect(maps.Keys(s.mappers[locker.Actor]))
-	if includesAppenders {
-		mappers = slices.AppendSeq(mappers, maps.Keys(s.appenders[locker.Actor]))
-	}
+func (s *server) extendMappings(locker session.Caller, locked *node, lock model.Lock) {
+	mappers := s.listSizeUsers(locker.Actor, lock)
 	mappers = slices.DeleteFunc(mappers, func(mapped *description) bool {
 		return mapped.node.siblings == locked.siblings || !mapped.isDirect
 	})
@@ -89,6 +85,25 @@ func (s *server) extendMappings(locker session.Caller, locked *node, includesApp
 		})
 	}
 	_ = extensions.Wait()
+}
+
+// listSizeUsers returns the descriptions of process whose next use can rely on the kernel's size, without a request.
+// Only a lock on a whole file pays for others than the known mappings, because SQLite takes several partial ones for
+// each transaction. It requires s.mutex.
+func (s *server) listSizeUsers(process session.ActorID, lock model.Lock) []*description {
+	users := map[*description]struct{}{}
+	maps.Copy(users, s.mappers[process])
+	if lock.IsEntire(model.LockExclusive) { // The kernel sets the file position after an append from its own size.
+		maps.Copy(users, s.appenders[process])
+	}
+	if lock.IsEntire(lock.Mode) { // sendfile ends at that size, and a mapping is unknown until its first page.
+		for editor := range s.editors[process] {
+			if status := editor.file.GetStatus(); !status.IsDirty && !status.IsFileLocked {
+				users[editor] = struct{}{}
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(users))
 }
 
 func (s *server) extendMapping(mapped *description, size uint64) {

@@ -34,6 +34,7 @@ func NewMount(host *session.Session, processes *Processes, config Config) *Mount
 		activeReaders: setByOpener[*node]{},
 		mappers:       setByOpener[*description]{},
 		appenders:     setByOpener[*description]{},
+		editors:       setByOpener[*description]{},
 		descriptions:  map[uint64]*description{},
 		listings:      map[uint64]*listing{},
 	}

@@ -75,6 +75,8 @@ type server struct {
 	mappers setByOpener[*description]
 	// appenders holds the direct descriptions that were opened for writing with O_APPEND.
 	appenders setByOpener[*description]
+	// editors holds the direct descriptions that were opened with O_RDWR.
+	editors setByOpener[*description]
 	// isScanningStores means that scanStores is running.
 	isScanningStores bool
 	// descriptions and listings hold the open files and directories by their FUSE handle, which lastHandle allocates.
