@@ -11,6 +11,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/mount/caller"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
@@ -155,4 +156,19 @@ def use_path(path):
     if result < 0:
         raise OSError(-result, path)
 ` + racingDirectoryRenames)
+}
+
+// The open must fall between the two renames, so the test repeats the race until it does.
+func TestKnownBugPathOpenFindsTheOldNameDuringThisHostsOwnRename(t *testing.T) {
+	f := e2e.StartDistantCluster(t)
+	devclustertest.ExpectRepeatedViolation(t, "O_PATH beside a rename", func() error {
+		_, err := f.TryPython(`
+local = tempfile.mkdtemp(dir=local) + "/"
+remote += os.path.basename(local[:-1]) + "/"
+use_path = lambda path: os.open(path.removesuffix("/inner/file"), os.O_PATH)` + racingDirectoryRenames)
+		if err != nil {
+			require.ErrorContains(t, err, "exists, expected ENOENT")
+		}
+		return err
+	})
 }

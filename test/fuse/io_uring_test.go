@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -127,4 +128,19 @@ ring.close_direct()`))
 	require.NoError(t, errors.Join(err, host.SetBlockedPeers(t.Context(), nil, nil)))
 	devclustertest.ExpectViolation(t, "clients/02", e2e.CompareContent("new", content))
 	f.WaitForObject("doc", "new")
+}
+
+func TestKnownBugRingRepeatsAReadThroughAnAppenderOnADefectiveKernel(t *testing.T) {
+	skipWithoutRings(t)
+	f := e2e.StartPrivateCluster(t, devcluster.Config{
+		Gateways: 1, Stores: 1, MountArgs: []string{"--emulate-ring-defect"},
+	})
+	violation := f.FindViolation("ab cd", ringDefinitions+`
+write_file(local + "log", b"abcd")
+ring, descriptor = Ring(), os.open(local + "log", os.O_RDWR | os.O_APPEND)
+print(*(ring.read_bytes(descriptor, 2, FILE_POSITION).decode() for _ in range(2)))`)
+	if !strings.Contains(f.Cluster.Hosts[0].ReadLogTail(100), "this kernel repeats the offsets") {
+		t.Skip("--emulate-ring-defect does not give this kernel the defect")
+	}
+	devclustertest.ExpectViolation(t, "io_uring position", violation)
 }

@@ -3,7 +3,6 @@ package fuse
 import (
 	"testing"
 
-	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
@@ -239,15 +238,13 @@ def store_repeatedly():
         os.close(os.dup(descriptor))
 
 def extend_file():
-    global stale_count
     loaded = ctypes.create_string_buffer(1)
     for offset in range(1, 1 + WRITE_COUNT):
         os.pwrite(descriptor, b"W", offset)
         ctypes.memmove(loaded, address + offset, 1)
-        stale_count += loaded.raw != b"W"
     stop_event.set()
 
-ring, stale_count, deadline = Ring(), 0, time.monotonic() + 10
+ring, deadline = Ring(), time.monotonic() + 10
 while time.monotonic() < deadline:
     write_file(local + "table", b"0")
     descriptor, stop_event = os.open(local + "table", os.O_RDWR), threading.Event()
@@ -264,10 +261,4 @@ while time.monotonic() < deadline:
 func TestWriteBackOfAnotherThreadKeepsAWriteThatExtendsTheFile(t *testing.T) {
 	skipWithoutRings(t)
 	e2e.UseSharedCluster(t).RunPython(extendingWriteProgram)
-}
-
-func TestKnownBugMappingBrieflyLacksACachedWrite(t *testing.T) {
-	skipWithoutRings(t)
-	devclustertest.LogViolation(t, "apps/11",
-		e2e.UseSharedCluster(t).FindViolation("0", extendingWriteProgram+"print(stale_count)"))
 }

@@ -62,8 +62,11 @@ terminate_fork(lambda: None, `+beforeKill+`)`))
 }
 
 func TestKnownBugForkThatIsKilledRightAfterAWriteBackPublishesItsStores(t *testing.T) {
-	devclustertest.LogViolation(t, "mount/15", findForkViolation(e2e.UseSharedCluster(t), "AA", `
+	f := e2e.UseSharedCluster(t)
+	devclustertest.ExpectRepeatedViolation(t, "mount/15", func() error {
+		return findForkViolation(f, "AA", `
 address = map_and_cache(keeps_descriptor=False)
 terminate_fork(lambda: ctypes.memset(address, ord("B"), 1),
-    lambda: (libc.syncfs(os.open(".", os.O_RDONLY)), time.sleep(0.03)))`))
+    lambda: (libc.syncfs(os.open(".", os.O_RDONLY)), time.sleep(0.03)))`)
+	})
 }

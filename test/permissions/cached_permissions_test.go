@@ -64,11 +64,15 @@ for owner, mode, expected in ((0, 0o600, errno.EACCES), (0, 0o666, 0), (1001, 0o
 
 func TestKnownBugNewOwnerCannotChangeAFileThroughAnOlderDescriptor(t *testing.T) {
 	e2e.SkipUnlessRoot(t)
-	devclustertest.LogViolation(t, "apps/12", e2e.UseSharedCluster(t).FindViolation("0", userPrelude+`
+	f := e2e.UseSharedCluster(t)
+	devclustertest.ExpectRepeatedViolation(t, "apps/12", func() error {
+		return f.FindViolation("0", userPrelude+`
 write_file(remote + "file", b"content")
+os.chown(remote + "file", 0, 0)
 descriptor = os.open(local + "file", os.O_RDONLY)
 os.chown(remote + "file", 1001, 1001)
-print(call_as_user(lambda: os.fchmod(descriptor, 0o600)))`))
+print(call_as_user(lambda: os.fchmod(descriptor, 0o600)))`)
+	})
 }
 
 func TestCapabilitiesReplaceOwnership(t *testing.T) {
