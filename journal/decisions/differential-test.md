@@ -95,3 +95,10 @@ K24: these seeds failed after the fixes of other bugs. Each change of the model 
 The correction for 5105 omits no program, and changes none of seeds 0 to 299. `regressions.yaml` has the shrunk programs of the last two rows.
 
 With the corrected model, seed 5105 gave another program, which showed a [bug of the mount](../bugs/synchronous-read-and-lock-holder.md).
+
+## Lasting mappings and failed handles
+
+- **Mappings.** A program can keep a mapping after its descriptor, pass it to a fork, and end it last. The model omits an access that need not be a request. 500 such programs passed after one correction of the model:
+  a process that has closed an inherited descriptor, and has only its mapping, need not read its unsaved changes.
+- **Failed handles.** Each program stops at the state with the most unsaved writes, and all then share one expiry of their host's lease. Each write and `fsync` must fail, and each file must keep its last saved revision. 40 seeds found nothing.
+- **`truncate` by path** over the process's own unsaved writes was omitted after a failure, which hid [a bug](../bugs/save-undid-own-truncation.md). The model now predicts the result of the local file system.

@@ -30,7 +30,7 @@ const (
 	shrinkTimeout = 500 * time.Millisecond
 )
 
-func TestMain(m *testing.M) { devclustertest.Main(m) }
+func TestMain(m *testing.M) { e2e.Main(m) }
 
 // startCluster adds the settings that all tests need to config.
 func startCluster(t *testing.T, config devcluster.Config) *devcluster.Cluster {

@@ -9,7 +9,8 @@
 //
 // A second test does generate those calls, and checks invariants that hold under every reading of the rules.
 // Fewer such programs also run on a mount that may not trace its callers, and on one with shared opens, where each
-// result must equal that of the local file system.
+// result must equal that of the local file system. Others keep mappings beyond their descriptors, or are fenced while
+// they have unsaved writes.
 //
 // A failure prints its seed and a shrunk program. To run more seeds, or one:
 //

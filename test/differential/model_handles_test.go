@@ -273,6 +273,7 @@ func (m *model) inheritChanges(h *handle) {
 		}
 		// Which of two does it read? Can it read changes that will lose a race?
 		m.rejectIf(h.inherited != nil || other.isStale() || other.truncator != nil || h.findVisibleWriter() != nil)
+		m.rejectIf(!m.hasDescriptor(other)) // Does a descriptor count that the process has closed since its fork?
 		h.inherited, h.inheritedRevision = other, other.revision
 	}
 }

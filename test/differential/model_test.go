@@ -41,6 +41,8 @@ type model struct {
 	allFiles []*file
 	copies   []*string
 	grants   []*grant
+	// mappings lists the ids in process.descriptors that are mappings.
+	mappings []int
 	// time counts operations. thread and caller make the current one.
 	time, thread int
 	caller       *process
@@ -80,12 +82,15 @@ func (m *model) isValid(o operation) bool {
 	if h == nil {
 		return false
 	}
+	if slices.Contains(m.mappings, o.Descriptor) != strings.HasPrefix(o.Call, "mapped-") && o.Call != "close" {
+		return false
+	}
 	switch o.Call {
-	case "read", "load":
+	case "read", "load", "map":
 		return h.isReadable()
 	case "write", "ftruncate":
 		return h.isWritable()
-	case "store":
+	case "store", "mapped-store":
 		return h.flags&(unix.O_ACCMODE|unix.O_APPEND) == unix.O_RDWR
 	case "setlk", "ofd-setlk":
 		return o.Mode == unlocked || o.Mode == shared && h.isReadable() || o.Mode == exclusive && h.isWritable()
@@ -140,6 +145,10 @@ func (m *model) applyCall(o operation) prediction {
 		m.inheritChanges(m.caller.descriptors[o.NewID])
 	case "dup":
 		m.caller.descriptors[o.NewID] = h
+	case "map":
+		m.caller.descriptors[o.NewID], m.mappings = h, append(m.mappings, o.NewID)
+	case "mapped-load", "mapped-store":
+		return m.accessMapping(h, o)
 	case "close":
 		m.closeDescriptor(o.Descriptor)
 	case "read", "load":
@@ -361,6 +370,10 @@ func (m *model) removePath(path string) {
 // closeDescriptor publishes if the caller wrote, and at the last close. It also ends locks.
 func (m *model) closeDescriptor(descriptor int) {
 	h := m.caller.descriptors[descriptor]
+	if slices.Contains(m.mappings, descriptor) {
+		m.removeMapping(descriptor)
+		return
+	}
 	m.rejectIf(h.isDirty() && h.isStale() && m.findNewGrant(h) != nil) // Is a close a use?
 	// The order of the saves of a close and of its unlock is open.
 	m.rejectIf(h.isDirty() && slices.ContainsFunc(m.grants, func(held *grant) bool {

@@ -35,9 +35,9 @@ func (o *operation) listArguments() []any {
 		return []any{&o.NewID}
 	case "open":
 		return []any{&o.NewID, &o.Path, &o.Flags}
-	case "dup", "reopen":
+	case "dup", "reopen", "map":
 		return []any{&o.Descriptor, &o.NewID}
-	case "write", "store":
+	case "write", "store", "mapped-store":
 		return []any{&o.Descriptor, &o.Data, &o.Offset}
 	case "ftruncate":
 		return []any{&o.Descriptor, &o.Length}

@@ -86,6 +86,10 @@ func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.I
 
 // generateProgram draws from a random subset of the calls and paths, so that rare combinations occur.
 func generateProgram(seed uint64, isUnrestricted bool, excludedCalls ...string) program {
+	return generateProgramWith(seed, isUnrestricted, nil, excludedCalls)
+}
+
+func generateProgramWith(seed uint64, isUnrestricted bool, addedCalls, excludedCalls []string) program {
 	random := rand.New(rand.NewPCG(seed, 0))
 	result := program{hostCount: pickOne(random, 1, 1, 2), cellBytes: pickOne(random, 1, 1, 1000, 4096, 50000)}
 	result.isIdentical, result.isUnrestricted = seed%2 == 0, isUnrestricted
@@ -100,6 +104,7 @@ func generateProgram(seed uint64, isUnrestricted bool, excludedCalls ...string) 
 		}
 	}
 	calls = slices.DeleteFunc(calls, func(call string) bool { return slices.Contains(excludedCalls, call) })
+	calls = append(calls, addedCalls...)
 	usedPaths := paths[:1+random.IntN(len(paths))]
 	for id := 2; id < 120; id++ {
 		state := newModel(result.hostCount)
@@ -174,7 +179,7 @@ func drawOperations(random *rand.Rand, state *model, call string, usedPaths []st
 		if len(state.threads) >= 6 {
 			return nil
 		}
-	case "open", "dup", "reopen":
+	case "open", "dup", "reopen", "map":
 		if len(descriptors) >= 4 {
 			return nil
 		}
@@ -185,7 +190,7 @@ func drawOperations(random *rand.Rand, state *model, call string, usedPaths []st
 		}
 		drawn.Flags |= pickOne[openFlags](random, 0, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT,
 			unix.O_CREAT|unix.O_EXCL)
-	case "write", "store":
+	case "write", "store", "mapped-store":
 		drawn.Data = strings.Repeat(letter, pickOne(random, 1, 1, 2, 3))
 	case "flock", "setlk", "ofd-setlk", "getlk":
 		drawn.Mode, drawn.Blocks = pickOne(random, unlocked, shared, exclusive), random.IntN(2) == 0

@@ -49,6 +49,8 @@ type runner struct {
 	t        *testing.T
 	listener *net.UnixListener
 	root     *agentThread
+	// awaitFence is the call "fence".
+	awaitFence func()
 }
 
 func startRunner(t *testing.T) *runner {
@@ -116,6 +118,8 @@ func (r *runner) runSteps(
 		case "thread":
 			result = thread.executeCall(next.operation, 0)
 			threads[next.NewID] = r.acceptThread(thread.parent, thread.processID)
+		case "fence":
+			r.awaitFence()
 		case "exit", "kill":
 			result = thread.endProcess(next.Call)
 		default:

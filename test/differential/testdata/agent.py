@@ -13,7 +13,9 @@ libc.msync.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
 MS_SYNC = 4
 FLOCK_FORMAT = "hhqqi4x"
+MAPPED_CELL_COUNT = 64
 descriptors = {}
+mappings = {}
 connections = []
 
 
@@ -52,6 +54,16 @@ def access_mapping(descriptor, offset, data):
         return b""
     finally:
         libc.munmap(address, size)
+
+
+def read_mapping(address, cell_bytes):
+    """Returns the content without its final zeros. /proc gives an error for a page that would raise SIGBUS."""
+    def read_memory(memory):
+        return os.pread(memory, MAPPED_CELL_COUNT * cell_bytes, address)
+    try:
+        return apply_to_file("/proc/self/mem", os.O_RDONLY, read_memory).rstrip(b"\0")
+    except OSError:
+        return b""
 
 
 def list_paths():
@@ -100,6 +112,21 @@ def execute_request(request):
             descriptors[request["NewID"]] = os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY)
         case "dup":
             descriptors[request["NewID"]] = os.dup(descriptor)
+        case "map":
+            is_writable = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND) == os.O_RDWR
+            protection = mmap.PROT_READ | (mmap.PROT_WRITE if is_writable else 0)
+            address = libc.mmap(None, MAPPED_CELL_COUNT * cell_bytes, protection, mmap.MAP_SHARED, descriptor, 0)
+            if address == -1:
+                raise OSError(ctypes.get_errno(), "mmap")
+            mappings[request["NewID"]] = address
+        case "mapped-load":
+            return format_content(read_mapping(mappings[request["Descriptor"]], cell_bytes), cell_bytes)
+        case "mapped-store":
+            ctypes.memmove(mappings[request["Descriptor"]] + offset, data, len(data))
+            if libc.msync(mappings[request["Descriptor"]], MAPPED_CELL_COUNT * cell_bytes, MS_SYNC) != 0:
+                raise OSError(ctypes.get_errno(), "msync")
+        case "close" if request["Descriptor"] in mappings:
+            libc.munmap(mappings.pop(request["Descriptor"]), MAPPED_CELL_COUNT * cell_bytes)
         case "close":
             os.close(descriptor)
         case "read":
