@@ -75,6 +75,6 @@
 //     fields by name.
 //   - Until a reboot, /run/duplexfs-locks/HASH-ID has the lock deadline and the lock holders of each mount. Users other
 //     than root have it in $XDG_RUNTIME_DIR/duplexfs-locks, or else in /tmp/duplexfs-locks-UID. All users read those of
-//     root, and root reads those in /run/user.
+//     root, and the copies that the others keep in /dev/shm/duplexfs-locks-UID.
 //   - state.json of duplexfs dev is JSON in version 1, with a CRC-32.
 package version
