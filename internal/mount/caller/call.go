@@ -186,7 +186,7 @@ func (c *Call) ResolvesPath() bool {
 	return false
 }
 
-// HasOnlyDescriptor reports whether c, which needs the attributes of a directory, is known to name that by a descriptor.
+// HasOnlyDescriptor reports whether c, which needs the attributes of a directory, is known to use its descriptor.
 // It requires that ResolvesPath is false.
 func (c *Call) HasOnlyDescriptor() bool {
 	switch c.number {
