@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,8 +63,8 @@ func (p *SeaweedFSProxy) serveRequest(response *httptest.ResponseRecorder, reque
 	case query.Has("list-type"):
 		p.Store.ServeHTTP(response, request)
 		response.Header().Del("Content-Length")
-		response.Body = bytes.NewBufferString(strings.Replace(response.Body.String(), "<IsTruncated>true",
-			"<IsTruncated>false", 1))
+		body := listedItemPattern.ReplaceAllStringFunc(response.Body.String(), omitUploadsDirectory)
+		response.Body = bytes.NewBufferString(strings.Replace(body, "<IsTruncated>true", "<IsTruncated>false", 1))
 	case request.Method == http.MethodDelete && isMarker && !query.Has("versionId"):
 		p.deletedMarkers.Store(key, true)
 		response.WriteHeader(http.StatusNoContent)
@@ -94,6 +95,19 @@ func (p *SeaweedFSProxy) serveRequest(response *httptest.ResponseRecorder, reque
 	default:
 		p.Store.ServeHTTP(response, request)
 	}
+}
+
+var (
+	listedItemPattern       = regexp.MustCompile(`<Contents>.*?</Contents>|<CommonPrefixes>.*?</CommonPrefixes>`)
+	uploadsDirectoryPattern = regexp.MustCompile(`(>|/|%2F)\.uploads(/|%2F)`)
+)
+
+// omitUploadsDirectory returns item, an element of ListObjectsV2, unless it is in a directory named .uploads.
+func omitUploadsDirectory(item string) string {
+	if uploadsDirectoryPattern.MatchString(item) {
+		return ""
+	}
+	return item
 }
 
 func refuseCondition(response http.ResponseWriter) {
