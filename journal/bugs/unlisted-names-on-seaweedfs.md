@@ -8,4 +8,5 @@
   It has the other names, but without the version ids that imports and race checks need.
 - **Rejected:** refusing each file whose name starts with `.uploads`, which would fail rsync and vim for `uploads.tar`. Such a file is exported, and a new cluster does not list it.
   Treating the keys as not literal would import a delete for those that exist.
+- **An intermittent test:** the model of SeaweedFS listed `.uploads` in ListObjectsV2, which a `sync` uses until the probe has ended. So the known bug did not show in 16 of 60 starved runs. With the model corrected, it showed in 40 of 40.
 - **Tests:** `TestNamesThatSeaweedFSDoesNotListAreRefused`, `TestKnownBugObjectBelowUploadsIsNotListedOnSeaweedFS`.

@@ -101,8 +101,27 @@ func TestKnownBugExclusiveCreateOfAnUntraceableCallerFailsUntilTheEventOfADelete
 	f.WaitForTree(e2e.Tree{})
 }
 
+func TestWaitersForAnExportedLockFileDoNotEachWaitForTheBucket(t *testing.T) {
+	const attemptCount = 500
+	f := e2e.StartMinimalCluster(t)
+	f.ImportObject("lock", "object")
+	runWithStalledFeed(f, func() {
+		delay := control.Rule{
+			Action: control.Delay, Delay: time.Second / 4, Operations: []string{"HeadObject"},
+			KeyPrefix: f.Bucket.Prefix + "lock",
+		}
+		f.SetStoreFaults(control.Faults{Rules: []control.Rule{delay}})
+		countRequests := f.StartRequestCounter("HeadObject")
+		for range attemptCount {
+			_, err := f.Hosts[0].Open("lock", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+			require.ErrorIs(t, err, syscall.EEXIST)
+		}
+		require.Less(t, countRequests(), attemptCount)
+	})
+}
+
 func TestContendedLockFileOutsideTheBucketCostsNoRequest(t *testing.T) {
-	const attemptCount = 200
+	const attemptCount = 500
 	f := e2e.StartMinimalCluster(t)
 	runWithStalledFeed(f, func() {
 		f.Hosts[0].OpenFile("lock", os.O_WRONLY|os.O_CREATE|os.O_EXCL)

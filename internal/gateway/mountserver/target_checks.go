@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -43,12 +42,4 @@ func (c *call) checkTargetDuring(
 	checkSource()
 	group.Wait()
 	return check
-}
-
-// checkAndLookupName is lookupName after the check that request.PrecedesCreate asks for.
-func (c *call) checkAndLookupName(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupReply, error) {
-	if request.PrecedesCreate && c.checkLocation(request.Location) == nil {
-		c.checkTarget(ctx, engine.Target{Location: request.Location, IsOccupied: true})
-	}
-	return c.lookupName(ctx, request)
 }
