@@ -19,6 +19,9 @@ const (
 	minRetainedSegments     = 2
 	offlineFollowerSegments = 64
 	liveFollowerSegments    = 256
+	// Followers get at most 1/followerSpaceDivisor of the space that the log has or could take. The rest is for the
+	// state and for the log until the next checkpoint, without which no segment could be dropped again.
+	followerSpaceDivisor = 4
 	// maxUncommittedSegments is the age at which the entries of a replica that cannot commit are written again.
 	maxUncommittedSegments = 32
 )
@@ -34,6 +37,9 @@ type checkpointState struct {
 func (rt *Runtime) tickCheckpoint() {
 	_, segment := rt.storage.log.GetSegmentRange()
 	last := &rt.checkpoint
+	if last.isRunning && rt.storage.state.IsWaitingForSpace() {
+		rt.truncateLog(0)
+	}
 	if last.isRunning || segment < last.dueSegment && rt.now < last.dueTime {
 		return
 	}
@@ -54,6 +60,10 @@ func (rt *Runtime) tickCheckpoint() {
 		if needsSync && rt.storage.state.Sync(rt.ctx) != nil {
 			return
 		}
+		usage, err := rt.config.FS.GetDiskUsage(rt.config.Directory)
+		if err != nil {
+			usage.AvailBytes = math.MaxInt64
+		}
 		rt.postEvent(func() {
 			for replica, index := range flushedIndexes {
 				// The snapshot that replaces a stopped replica can precede index.
@@ -62,7 +72,7 @@ func (rt *Runtime) tickCheckpoint() {
 				}
 			}
 			last.isRunning = false
-			rt.truncateLog()
+			rt.truncateLog(usage.AvailBytes)
 		})
 	})
 }
@@ -83,9 +93,12 @@ func (r *replica) relocateUncommitted(segment uint32) {
 	}
 }
 
-func (rt *Runtime) truncateLog() {
+// truncateLog drops the segments that no replica needs after its checkpoint, and that no follower gets on a disk with
+// availableBytes of free space.
+func (rt *Runtime) truncateLog(availableBytes uint64) {
 	log := rt.storage.log
-	_, last := log.GetSegmentRange()
+	first, last := log.GetSegmentRange()
+	affordable := (uint64(last-first) + availableBytes/uint64(rt.config.segmentBytes)) / followerSpaceDivisor
 	oldest := last - min(last, minRetainedSegments)
 	for _, replica := range rt.getReplicas() {
 		replica.relocateUncommitted(last - min(last, maxUncommittedSegments))
@@ -96,6 +109,7 @@ func (rt *Runtime) truncateLog() {
 				if remote := replica.findRemote(id); remote != nil && remote.isLive() && !remote.peer.isDiskSlow {
 					limit = liveFollowerSegments
 				}
+				limit = uint32(min(uint64(limit), affordable))
 				needed := replica.log.getSegmentAfter(max(progress.Match, progress.PendingSnapshot))
 				oldest = min(oldest, max(needed, last-min(last, limit)))
 			})
@@ -105,6 +119,6 @@ func (rt *Runtime) truncateLog() {
 		replica.log.discardSegmentsBefore(oldest)
 	}
 	log.DropBefore(oldest)
-	first, _ := log.GetSegmentRange()
+	first, _ = log.GetSegmentRange()
 	logSegmentCount.Set(float64(last - first + 1))
 }

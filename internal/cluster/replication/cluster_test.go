@@ -34,6 +34,10 @@ type testNode struct {
 	running    atomic.Pointer[runningNode]
 	syncDelay  atomic.Int64
 	isDiskFull atomic.Bool
+	// isStateFull is isDiskFull for the tables alone, as if the log had recycled segments.
+	isStateFull atomic.Bool
+	// availableBytes, unless 0, is the free space that the disk reports.
+	availableBytes atomic.Uint64
 	// upgradeCount is added to the cluster version at the next start.
 	upgradeCount uint32
 }
@@ -52,7 +56,8 @@ func (n *testNode) injectDiskFault(operation errorfs.Op) error {
 			time.Sleep(testPollInterval)
 		}
 	case errorfs.OpFileWrite, errorfs.OpFileWriteAt:
-		if n.isDiskFull.Load() && (strings.HasSuffix(operation.Path, ".log") || strings.HasSuffix(operation.Path, ".sst")) {
+		isLog, isTable := strings.HasSuffix(operation.Path, ".log"), strings.HasSuffix(operation.Path, ".sst")
+		if n.isDiskFull.Load() && (isLog || isTable) || n.isStateFull.Load() && isTable {
 			time.Sleep(testPollInterval)
 			return syscall.ENOSPC
 		}
@@ -162,7 +167,7 @@ func (c *testCluster) startNodes(ids ...NodeID) {
 		runtime, err := Open(Config{
 			NodeID:         id,
 			Directory:      testDirectory,
-			FS:             errorfs.Wrap(node.fs, errorfs.InjectorFunc(node.injectDiskFault)),
+			FS:             measuredFS{errorfs.Wrap(node.fs, errorfs.InjectorFunc(node.injectDiskFault)), node},
 			CacheBytes:     1 << 20,
 			Dial:           func(_ context.Context, to NodeID) (net.Conn, error) { return c.dialNode(id, to) },
 			StateMachine:   machine,
@@ -197,6 +202,7 @@ func (c *testCluster) stopNodes(ids ...NodeID) {
 		}))
 		node.syncDelay.Store(0)
 		node.isDiskFull.Store(false)
+		node.isStateFull.Store(false)
 		require.NoError(c.t, running.Close())
 	}
 }

@@ -75,8 +75,8 @@
 //
 // Package wal stores the log in raft/log, and package state the applied state in raft/state. A checkpoint makes the
 // state durable and drops old segments, which bounds the replay at a restart. The log keeps liveFollowerSegments for a
-// lagging follower, or offlineFollowerSegments if that is offline or its disk is slow. Beyond that the follower gets a
-// snapshot, which is streamed in constant memory.
+// lagging follower, or offlineFollowerSegments if that is offline or its disk is slow, but no more than a quarter of
+// the space that it has or could take. Beyond that the follower gets a snapshot, which is streamed in constant memory.
 //
 // A node that finds corruption exits. Its next start moves raft to raft.corrupted and begins empty. A leader whose disk
 // is slow or full hands its groups over.

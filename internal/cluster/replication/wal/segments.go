@@ -18,6 +18,8 @@ const (
 	// journal commit in the file system, so its syncs are faster than those of a new file.
 	freeSuffix   = ".free"
 	maxFreeFiles = 24
+	// A nearly full disk keeps only minFreeFiles, because the checkpoint that frees the next ones needs space too.
+	minFreeFiles = 4
 	// For the same reason a new file is filled with zeros ahead of small batches, unless the disk is nearly full.
 	zeroFillBytes      = 512 << 10
 	maxSmallBatchBytes = 64 << 10
@@ -103,7 +105,7 @@ func (s *segmentFiles) removeOldest() (err error) {
 	path := s.getPath(oldest, segmentSuffix)
 	switch {
 	case s.isOldestUnlinked:
-	case len(s.free) >= maxFreeFiles:
+	case len(s.free) >= maxFreeFiles, len(s.free) >= minFreeFiles && disk.CheckReserve(s.fs, s.directory, 0) != nil:
 		err = s.fs.Remove(path)
 	default:
 		err = s.fs.Rename(path, s.getPath(oldest, freeSuffix))
