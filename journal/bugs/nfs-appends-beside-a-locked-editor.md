@@ -14,5 +14,6 @@
 - **Rejected:** a separate view for each editor. An `a+` appender sends the same OPEN, and would lose its order. Delaying the appends of other views until the unlock would hide them for as long as a daemon holds its lock.
 - **Wrong guess:** I first shifted the new bytes and left the merge to the gateway, which refused it for the last reason above.
 - **Cost:** the appends of a program that opens the log during a locked edit are published at that unlock. A lock that advances a logger's view reads its last page.
-- **Limit:** a non-holder's first write after a grant counts as an append if it starts exactly at the former end.
+- **Regressions of the first fix,** found by a tester (a model): the overwrite of a holder's second descriptor was moved to the end, and a table that had once been extended lost an edit under a record lock. A write is now moved only beside a proven logger, and a view whose holder keeps a lock follows its merge.
+- **Limit:** beside a logger, a non-holder's first write after a grant counts as an append if it starts exactly at the former end. The first append of a logger is not recognized during a LOCK.
 - **Tests:** `test/nfs/loggers_test.go`. Before the fix, 3 of 4 random runs failed within 45 steps. Afterwards 2,400 appends and 800 edits left no copy.

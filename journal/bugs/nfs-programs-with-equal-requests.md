@@ -7,7 +7,7 @@
 |---|---|---|---|
 | A holder edits another file | Another process of its user does | LOCK, OPEN, READ, WRITE, LOCKU | The unlock publishes |
 | A reader locks after the first reader's close | It locks beside that reader | OPEN, READ, OPEN, LOCK | The view advances |
-| An empty file is renamed | One with cached writes is | OPEN, RENAME | Lookups fail until the flush; the object is empty |
+| An empty file is renamed | One with cached writes is | OPEN, RENAME | Opens fail until the flush; the object is empty |
 | Two appenders of an empty file | Two writers from offset 0 | OPEN, OPEN, WRITE `bbbbaaaa` | They share |
 | `truncate -s 0`, then the logger appends | A job truncates and writes half | OPEN, SETATTR, WRITE | Published |
 | A holder locks through a second open | Another process does | LOCK and LOCK with two owners | They exclude each other |

@@ -129,6 +129,39 @@ func TestAppendThroughAnOutdatedPageOverwritesNothing(t *testing.T) {
 	f.requireContent("log", "old,a,b,c,")
 }
 
+func TestOverwriteThroughASecondDescriptorOfTheHolderIsNotMoved(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("value", "")
+	h := f.mountHost(0)
+	h.runSource(`locked, second = (os.open("value", os.O_WRONLY | os.O_CREAT) for _ in range(2))`)
+	f.appendBytes("value", "1111")
+	h.runSource(`
+		fcntl.flock(locked, fcntl.LOCK_EX)
+		os.pwrite(second, b"2222", 0)
+		os.close(second)
+		fcntl.flock(locked, fcntl.LOCK_UN)`)
+	f.requireContent("value", "2222")
+}
+
+func TestHolderOfTwoRecordsContinuesAfterAnExtensionAndAMerge(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("table", "...")
+	h := f.mountHost(0)
+	h.runSource(`
+		table = os.open("table", os.O_RDWR)
+		os.pwrite(table, b"e", 3)
+		os.fsync(table)
+		for offset in 0, 2:
+			fcntl.lockf(table, fcntl.LOCK_EX, 1, offset)
+		os.pwrite(table, b"A", 0)`)
+	f.runLocalSource("import fcntl", `
+		table = os.open("table", os.O_RDWR)
+		fcntl.lockf(table, fcntl.LOCK_EX, 1, 1)
+		os.pwrite(table, b"B", 1)`)
+	h.runSource(`fcntl.lockf(table, fcntl.LOCK_UN, 1, 0); os.pwrite(table, b"C", 2); os.fsync(table); os.close(table)`)
+	f.requireContent("table", "ABCe")
+}
+
 func TestAppendersAndALockedEditorLoseNoRecord(t *testing.T) {
 	for name, test := range map[string]struct {
 		userCount, rotatedCount int

@@ -2,6 +2,7 @@ package nfs
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -19,14 +20,16 @@ func TestCloseReportsAnEditThatHasLostToAnotherSave(t *testing.T) {
 	f.requireContent("report", "winner")
 }
 
-func TestEditBeatsTheMereTruncationOfAnotherHost(t *testing.T) {
+func TestEditBeatsTheMereResizeOfAnotherHost(t *testing.T) {
 	f := newFixture(t)
-	f.writeFile("report", "old")
 	h := f.mountHost(0)
-	h.runSource(`report = os.open("report", os.O_RDWR)`)
-	f.writeFile("report", "")
-	h.runSource(`os.write(report, b"E"); os.close(report)`)
-	f.requireContent("report", "Eld")
+	for _, size := range []int64{0, 2, 200} {
+		f.writeFile("report", "old")
+		h.runSource(`report = os.open("report", os.O_RDWR)`)
+		require.NoError(t, os.Truncate(f.getPath("report"), size))
+		h.runSource(`os.write(report, b"E"); os.close(report)`)
+		f.requireContent("report", "Eld")
+	}
 }
 
 func TestOverwriteWithAnUnchangedStartIsNotAppendedToARewrite(t *testing.T) {

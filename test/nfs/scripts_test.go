@@ -16,6 +16,7 @@ const loggerScript = "exec 3>>f; echo a >&3; "
 var scriptsByName = map[string]string{
 	"rotation":                 loggerScript + ": >f; echo b >&3; cat f; : >f; echo c >&3; echo d >>f; echo e >&3",
 	"rotation of an idle log":  "exec 3>>f; : >f; echo b >&3; cat f",
+	"rotation after a read":    "cat f; exec 3>>f; echo header >f; echo b >&3; echo c >&3; cat f",
 	"rotation with a header":   loggerScript + "echo header >f; echo b >&3; cat f",
 	"rotation by cp":           loggerScript + "cp f g; cp /dev/null f; echo b >&3; cat f g",
 	"rotation by truncate":     loggerScript + "truncate -s 0 f; cat f; echo b >&3; cat f",

@@ -42,6 +42,23 @@ func TestNextHolderNeverReadsTheContentBeforeAnUnflushedRewrite(t *testing.T) {
 	f.requireContent("report", "half and rest")
 }
 
+func TestOutputOfADaemonThatWasStartedUnderALockStaysUsable(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("lock", "")
+	f.mountHost(0).runSource(defineOpens + `
+		lock = os.open("lock", os.O_RDWR)
+		fcntl.flock(lock, fcntl.LOCK_EX)
+		out = open_rewrite("out")
+		fcntl.flock(lock, fcntl.LOCK_UN)
+		write_synced(out, b"alive")
+		fcntl.flock(lock, fcntl.LOCK_SH)
+		assert_equal(read_file("out"), "alive")`)
+	f.runLocalSource("import fcntl", `
+		fcntl.flock(os.open("lock", os.O_RDONLY), fcntl.LOCK_SH)
+		os.stat("out")
+		os.unlink("out")`)
+}
+
 func TestReadOfAFileThatWasRenamedBeforeItsFlushFails(t *testing.T) {
 	for name, hasTarget := range map[string]bool{"replacement": true, "new name": false} {
 		t.Run(name, func(t *testing.T) {

@@ -11,12 +11,12 @@ import (
 // With Config.KeepsViews, an appender can share a handle with a lock holder that edits in place. Its appends are then
 // part of the draft of that edit, and it has cached the end of the handle.
 
-// RecordAppender says that f has such an appender. No merge advances f afterwards, and the bytes that a locked edit
-// adds to its end follow the appends of other handles.
-func (f *File) RecordAppender() {
+// SetAppender says whether f has such an appender. No merge then advances f, and the bytes that a locked edit adds to
+// its end follow the appends of other handles.
+func (f *File) SetAppender(hasAppender bool) {
 	f.session.mutex.Lock()
 	defer f.session.mutex.Unlock()
-	f.handle.hasAppender = true
+	f.handle.hasAppender = hasAppender
 }
 
 // findExtendedBase follows the refusal of request. It returns the newest revision if that only appends to the base of a

@@ -64,7 +64,7 @@ type openHandle struct {
 	hasLocked bool
 	// isInherited means that another handle has previewed changes of this one that were not visible.
 	isInherited bool
-	// hasAppender is set by File.RecordAppender.
+	// hasAppender is set by File.SetAppender.
 	hasAppender bool
 
 	// turn serializes changes, saves and advances. Reads do not take it.

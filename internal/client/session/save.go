@@ -50,7 +50,7 @@ type saveOptions struct {
 	// unlock, if not nil, applies atomically after the save if it is for the same file. isUnlocked says that it has.
 	unlock     *protocol.LockRequest
 	isUnlocked bool
-	// extendedBase, if not nil, replaces the base of the request: see File.RecordAppender.
+	// extendedBase, if not nil, replaces the base of the request: see File.SetAppender.
 	extendedBase *model.Stat
 	// reportsExtendedBase is set by File.PublishExtension.
 	reportsExtendedBase bool

@@ -193,6 +193,20 @@ func (c *call) awaitClose(ctx context.Context, key any, needsContent bool) error
 	return ctx.Err()
 }
 
+// awaitCloseForLookup is awaitClose that fails only if needsContent, so that the file can still be listed and removed.
+func (c *call) awaitCloseForLookup(ctx context.Context, key any, needsContent bool) error {
+	err := c.awaitClose(ctx, key, needsContent)
+	if !needsContent && status.Is(err, status.DataLoss) {
+		return nil
+	}
+	return err
+}
+
+// mayRefuseContent reports whether a request for the content of inode can fail. No lookup may then offer it unasked.
+func (e *expectedCloses) mayRefuseContent(inode model.InodeID) bool {
+	return e.findClose(inode) != nil || e.findRewrite(inode) != nil
+}
+
 func (e *expectedClose) startProbes() { e.probe.Do(func() { go e.runProbes() }) }
 
 // runProbes runs until e ends, which it does itself if the draft or the term has ended.

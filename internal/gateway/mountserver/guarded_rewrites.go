@@ -13,7 +13,7 @@ import (
 )
 
 // guardedRewrite is a rewrite that an NFS host has begun under the locks of lockFiles, and not finished by their end.
-// The next holder must not read the content before it, so its lookups fail for as long as the draft lasts. Other hosts
+// The next holder must not read the content before it, so its opens fail for as long as the draft lasts. Other hosts
 // get that content: an unrelated job of the same user sends the same requests, and can run for hours.
 type guardedRewrite struct {
 	host      string
@@ -48,11 +48,11 @@ func (s *Server) recordGuardedRewrite(t *term, added *guardedRewrite) {
 	}()
 }
 
-// checkGuardedRewrite precedes a read of inode, and fails if the caller is the next holder. needsContent is that of
-// awaitClose.
-func (c *call) checkGuardedRewrite(ctx context.Context, inode model.InodeID, needsContent bool) error {
+// checkGuardedRewrite precedes a read of inode, and fails if the caller is the next holder. With includesWriter that
+// can be the host of the rewrite.
+func (c *call) checkGuardedRewrite(ctx context.Context, inode model.InodeID, includesWriter bool) error {
 	rewrite := c.term.closes.findRewrite(inode)
-	if rewrite == nil || rewrite.host == c.identity.Name && !needsContent || version.GetActive() < 5 ||
+	if rewrite == nil || rewrite.host == c.identity.Name && !includesWriter || version.GetActive() < 5 ||
 		hasDraftEnded(ctx, c.term.leader, rewrite.draft) {
 		return nil
 	}

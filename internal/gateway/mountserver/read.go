@@ -45,13 +45,15 @@ func (c *call) describeName(ctx context.Context, request *protocol.LookupRequest
 		result, err = c.findEntry(ctx, request.Location, false, request.Content)
 	}
 	if err == nil && c.term.closes.isExpectedUnderOtherName(request.Location, &result.Reply.Snapshot.Stat) {
-		err = c.awaitClose(ctx, result.Reply.Snapshot.Stat.Inode, request.Content)
+		err = c.awaitCloseForLookup(ctx, result.Reply.Snapshot.Stat.Inode, request.Content)
 		if err == nil {
 			result, err = c.findEntry(ctx, request.Location, false, request.Content)
 		}
 	}
-	if err == nil && c.term.closes.findRewrite(result.Reply.Snapshot.Stat.Inode) != nil {
-		err = c.checkGuardedRewrite(ctx, result.Reply.Snapshot.Stat.Inode, request.Content)
+	if err == nil && request.Content && c.term.closes.findRewrite(result.Reply.Snapshot.Stat.Inode) != nil {
+		// The opens of its own host share the draft of a never-saved file.
+		stat := &result.Reply.Snapshot.Stat
+		err = c.checkGuardedRewrite(ctx, stat.Inode, stat.Revision > 0)
 		if err == nil { // The rewrite can have been published since the lookup.
 			result, err = c.findEntry(ctx, request.Location, false, request.Content)
 		}
@@ -73,7 +75,9 @@ func (c *call) describeName(ctx context.Context, request *protocol.LookupRequest
 	if reply.Found {
 		c.term.progress.applyProgress(&result.Reply.Snapshot.Stat)
 		trimReply(&result.Reply, request.Content, false)
-		if request.SkipsContent && !request.Content && result.Reply.Snapshot.Stat.Kind == model.KindFile {
+		stat := &result.Reply.Snapshot.Stat
+		skipsContent := request.SkipsContent || c.term.closes.mayRefuseContent(stat.Inode)
+		if skipsContent && !request.Content && stat.Kind == model.KindFile {
 			result.Reply.Snapshot.Extents, result.Reply.HasExtents = nil, false
 		}
 		if err := c.withholdContent(ctx, result, false); err != nil {
@@ -96,7 +100,7 @@ func (c *call) findEntry(
 	if err := c.preparePrefixCheck(ctx, location.Directory); err != nil {
 		return nil, err
 	}
-	if err := c.awaitClose(ctx, location, needsContent); err != nil {
+	if err := c.awaitCloseForLookup(ctx, location, needsContent); err != nil {
 		return nil, err
 	}
 	skipsBucket := location.Directory == model.RootParent || !keymap.IsCanonical(location.Name)

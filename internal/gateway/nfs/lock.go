@@ -370,7 +370,9 @@ func (c *compound) publishBeforeRelease(id nfsv4.Stateid4, lock model.Lock) {
 	isReleased := endsExclusiveLock || len(held) > 0 && lock.Mode == model.LockNone
 	needsOwnSave := v.lag.isOutdated.Load() || v.draft.isMixed || len(file.views) > 1 || v.mayHaveLogger()
 	if isReleased && v.getContent() != nil && needsOwnSave && l.mayHaveWritten() {
+		c.endsLastLock = l.isLastLock(lock)
 		c.convertError(c.publishOpenView(v))
+		c.endsLastLock = false
 	}
 	c.client.unlockFile(file)
 	if endsExclusiveLock {

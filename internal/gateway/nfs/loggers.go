@@ -3,6 +3,8 @@ package nfs
 import (
 	"bytes"
 	"slices"
+
+	"duplexfs.dev/duplexfs/internal/api/model"
 )
 
 // A logger appends without a lock, at the end that its host has cached. It can share its view with a lock holder, whose
@@ -22,11 +24,24 @@ type formerEnd struct {
 	readTime int64
 	// isGranted is false while the host repeats its LOCK, and so keeps its pages.
 	isGranted bool
+	// hasAppend means that an append has already been moved from it.
+	hasAppend bool
 }
 
 // mayHaveLogger requires the mutex of the openFile, as does all of this file.
-func (v *view) mayHaveLogger() bool {
-	return v.usage.hasLogger || v.usage.hasWriteOnlyOpen && v.countWriters() > 1
+func (v *view) mayHaveLogger() bool { return v.usage.hasLogger || v.isSharedWithWriteOnlyOpen() }
+
+func (v *view) isSharedWithWriteOnlyOpen() bool {
+	return v.usage.hasWriteOnlyOpen && v.countWriters() > 1
+}
+
+// isLastLock reports whether the view of l has no lock but the bytes of l that released covers.
+func (l *lockState) isLastLock(released model.Lock) bool {
+	return released.Mode == model.LockNone && !l.open.view.hasLockState(func(other *lockState) bool {
+		return slices.ContainsFunc(other.ranges, func(held model.Range[model.LockMode]) bool {
+			return other != l || held.Start < released.Start || held.End > released.End
+		})
+	})
 }
 
 // countWriters includes the descriptors whose close Linux has not reported.
@@ -115,7 +130,11 @@ func (c *compound) takeFormerAppend(v *view, data []byte, offset uint64) []byte 
 	if offset == end.size || paddingBytes >= uint64(len(added)) || len(bytes.Trim(added[:paddingBytes], "\x00")) > 0 {
 		paddingBytes = 0
 	}
-	end.size += uint64(len(added))
+	// Without that padding, it can also be an overwrite by a descriptor or a child of the holder.
+	if paddingBytes == 0 && !end.hasAppend && (!v.usage.hasLogger || v.usage.hasOverwritten || end.size == 0) {
+		return nil
+	}
+	end.size, end.hasAppend = end.size+uint64(len(added)), true
 	end.lastBytes = slices.Concat(end.lastBytes, added)
 	end.lastBytes, v.formerEnd = end.lastBytes[max(len(end.lastBytes)-minPageBytes, 0):], end
 	return added[paddingBytes:]

@@ -94,6 +94,7 @@ func (c *openCall) reclaimOpen() (err error) {
 	if isTimeout(err) {
 		return errDelay
 	}
+	v.usage.hasLogger = v.usage.hasAppended
 	return c.finishOpen(file, v, v.file, v.draft.sequence != 0 && c.mode.hasWrite())
 }
 

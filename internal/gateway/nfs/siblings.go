@@ -145,10 +145,9 @@ func (c *compound) publishContent(v *view, isAppend bool) error {
 	if isAppend && v.lag.mergesAppends.Load() {
 		return c.mergeAppend(v)
 	}
-	isEditOfLog := !isAppend && v.mayHaveLogger()
-	if isEditOfLog {
-		v.file.RecordAppender()
-	}
+	// A holder that keeps a lock can edit again without a grant, for which its view must follow the merge.
+	isEditOfLog := !isAppend && (v.isSharedWithWriteOnlyOpen() || v.usage.hasLogger && (c.endsLastLock || !v.hasLock()))
+	v.file.SetAppender(isEditOfLog)
 	publish := v.file.PublishDraft
 	// A lock on another file orders the appends of several hosts, but gives none of them the new end. In cluster
 	// version 4, no record tells a takeover that a view merges its appends.
@@ -252,8 +251,9 @@ func (c *client) hasLostEdit(v *view, uid uint32) bool {
 		newest.Revision <= base.Revision || newest.ImportRevision > base.Revision {
 		return false
 	}
-	// Written bytes beat a mere truncation, and the edits of lock holders can merge.
-	hasWrites := newest.Size >= base.Size || newest.Size > 0 && newest.RewriteRevision > base.Revision
+	// Written bytes beat a mere resize, and the edits of lock holders can merge.
+	hasWrites := newest.AppendBase > base.Revision && newest.Size >= base.Size ||
+		newest.Size > 0 && newest.RewriteRevision > base.Revision
 	return v.lag.isTruncated || hasWrites && !c.hasLockOf(uid) && !v.hasLock()
 }
 
