@@ -10,5 +10,7 @@
 
 - **Rejected:** to retain a PUT when it leaves the list. A drop box with a fixed name, whose files a program moves away, would get a permanent copy of each upload.
 - **Rejected:** to examine each event of a new cluster's first minutes, also in unused directories. That adds a listing to every PUT while it imports its backlog. So the copy waits for the file's first use.
+- **Second fix,** after an independent tester (a model) renamed a directory before any use of its files, and got 0 of 5 copies: the move of such an object makes the same search.
+  That costs a HEAD and a listing for each moved object with older versions. If the file has left its key, the copy is private, because its directories can have left too.
 - **Open:** one command examines 1,024 rows, since a message to its own shard would run in the same command. A program that overwrites a name from which others have removed more PUTs than that, in the 24 hours since it read it, gets no copy of the oldest.
 - **Tests:** `TestStaleWriterGetsACopyOfEachRemovedPutSinceItsRead`, `TestUploadBelowADeleteThatTheRecordHasDroppedIsKept`, `TestNewClusterRetainsTheSavesOfTheFormerOneThatPutsReplace`, `TestKnownBugStaleWriterGetsABoundedNumberOfCopies`.

@@ -92,7 +92,10 @@ func (e *Engine) exportEntry(ctx context.Context, key *Key) error {
 		if state.Record.HasRecentWrite && e.Clock.Now() < key.SettleTime {
 			return ErrWritePending
 		}
-		err = e.checkCopiedBase(ctx, state)
+		err = e.adoptFormerSaveBeforeMove(ctx, source)
+		if err == nil {
+			err = e.checkCopiedBase(ctx, state)
+		}
 		if err == nil {
 			err = e.checkMarkerWrite(ctx, state, source)
 		}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -42,6 +43,47 @@ func (e *Engine) adoptFormerSaveBeforeImport(
 		return errChanged
 	}
 	return err
+}
+
+// adoptFormerSaveBeforeMove is adoptFormerSave for the object of source, if no host has used that before its export.
+func (e *Engine) adoptFormerSaveBeforeMove(ctx context.Context, source *namespace.ExportSource) error {
+	moved := source.Sync.Source
+	if moved == nil || !source.NeedsMetadata || !source.Sync.HasUnreadPredecessor || e.getFormerWriteBound().IsZero() {
+		return nil
+	}
+	object, err := e.headListedObject(ctx, moved.Key, moved.Version)
+	if err == nil {
+		_, err = e.adoptFormerSave(ctx, object)
+	}
+	return err
+}
+
+// retainSaveOfVacatedKey makes the retained copy of object, the keytable.FormerSave of state, if a program has taken
+// the file from that key. Its directories can have left too, so the copy is private, and no import recreates them.
+func (e *Engine) retainSaveOfVacatedKey(
+	ctx context.Context, state keyState, object *bucket.Object,
+) (isRetained bool, _ error) {
+	source, err := e.readSource(ctx, state.Name, 0)
+	if err != nil || !state.Record.Base.Exists() ||
+		source.File.Inode != 0 && (source.Sync.Source == nil || source.Sync.Source.Key == state.Name) {
+		return false, err
+	}
+	root, err := e.getDirectory(ctx, model.RootDirectory)
+	if err != nil {
+		return false, err
+	}
+	host := cmp.Or(DescribeExport(object).Host, namespace.BucketHost)
+	record := &namespace.RetainedCopy{
+		Key: keymap.MakeRetainedKeys(state.Name, root.KeyLimit).FormatKey(
+			object.LastModified.UnixNano(), host, hashKeyVersion(state.Name, object.Version)), // A retry has the same key.
+		Conflict: namespace.Conflict{OriginalPath: state.Name, Host: host, Cause: namespace.CauseObjectWrite},
+	}
+	record.Source.NeedsMetadata, record.Source.Sync.Source = true, &object.ObjectRef
+	record.Source.Snapshot = model.Snapshot{
+		Stat:    model.Stat{Kind: model.KindFile, Size: object.Size},
+		Extents: model.Extents{{Length: object.Size, Object: &object.ObjectRef}},
+	}
+	return true, e.StoreRetainedCopy(ctx, record)
 }
 
 func (e *Engine) isWithinRaceWindow(exportTime, writeTime time.Time, writeSize uint64) bool {

@@ -158,9 +158,13 @@ func (e *Engine) settleFormerSave(ctx context.Context, state keyState) error {
 	if err == nil && (evidence.IsRacing || evidence.MayBeRacing || evidence.RaceWindow > 0) {
 		object, err = e.headRecoveredVersion(ctx, state.Key, former.Version.ID)
 	}
+	isRetained := false
+	if err == nil && object != nil && !evidence.IsRacing {
+		isRetained, err = e.retainSaveOfVacatedKey(ctx, state, object)
+	}
 	switch {
 	case err != nil:
-	case object != nil: // The record then knows the version.
+	case object != nil && !isRetained: // The record then knows the version.
 		request := &keytable.Import{Mode: keytable.ImportShadowed, MayBeRacing: !evidence.IsRacing}
 		err = e.deliverVersion(ctx, state, object, request)
 	default:
