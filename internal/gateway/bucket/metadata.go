@@ -157,6 +157,7 @@ func (m *Metadata) SetAttributes(kind model.Kind, attributes model.Attributes) {
 	for _, item := range items {
 		m.SetUser(item.name, item.value)
 	}
+	m.IsModeAssumed = false
 }
 
 // GetAttributes returns the kind and attributes that the metadata stores. For an absent or malformed

@@ -71,7 +71,7 @@ func (s *Server) runPermissionOrders(
 		page, hasMarker, awaitsMarker := &bucketsync.EntrySummaries{}, false, false
 		if err := readUncleared(ctx, caller.Leader, func(view *statemachine.View) {
 			marker := namespace.LoadMarker(view, order.Directory)
-			hasMarker = marker != nil && !marker.NeedsMetadata
+			hasMarker = marker != nil && !marker.NeedsMetadata && !engine.IsOverwritable(marker.Sync.Source)
 			awaitsMarker = order.Permissions != nil && namespace.AwaitsMarker(view, order.Directory)
 			page = bucketsync.ReadSummaries(view, &bucketsync.SummaryQuery{
 				Directory: order.Directory, After: order.After, Limit: permissionPageLength,
@@ -288,6 +288,9 @@ func (s *Server) addPermissions(ctx context.Context, key string, permissions mod
 			return err
 		case current.Version != "":
 			stat.Kind, stat.Attributes = current.GetAttributes(permissions)
+			if current.Metadata.IsModeAssumed {
+				stat.Attributes.Mode = permissions.Mode
+			}
 			setSourceVersion(source, &current.ObjectRef)
 		case strings.HasSuffix(key, "/"):
 			stat.Kind, stat.Attributes = model.KindDirectory, permissions

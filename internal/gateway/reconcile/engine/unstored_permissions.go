@@ -235,12 +235,16 @@ func lacksPermissions(object *bucket.Object) bool {
 // scheduleMarker schedules the export of a marker for the directory entry, unless its marker states its permissions.
 func (c *PermissionCheck) scheduleMarker(ctx context.Context, entry *bucketsync.EntrySummary) error {
 	marker, err := c.GetSummary(ctx, model.Location{Directory: entry.Stat.Inode})
-	if err != nil || marker != nil && !marker.NeedsMetadata {
+	isStated := marker != nil && !marker.NeedsMetadata
+	if err != nil || isStated && (marker.Change > marker.Sync.Change || !IsOverwritable(marker.Sync.Source)) {
 		return err
 	}
 	object, err := c.headSource(ctx, entry)
 	if err != nil || object != nil && !lacksPermissions(object) {
 		return err
+	}
+	if isStated && (object == nil || object.Metadata.HasAttributes()) { // An import must apply that change first.
+		return nil
 	}
 	home := entry.Location.Directory.Home()
 	file := model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode}
