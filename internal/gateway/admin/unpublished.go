@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/keymap"
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/nfs"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 const (
@@ -19,8 +21,12 @@ const (
 	unpublishedPathTimeout = time.Second
 )
 
-// listUnpublishedFiles returns the oldest ones of this gateway.
+// listUnpublishedFiles returns the oldest ones of this gateway. A former owner has none, since its hosts can publish
+// nothing: their durable writes are listed as drafts until KeepDrafts has copied them.
 func (s *Server) listUnpublishedFiles(ctx context.Context) (listed []UnpublishedFile) {
+	if s.Bucket.GetOwnership().State == bucket.OwnershipLost && version.GetActive() >= 5 {
+		return nil
+	}
 	files := slices.SortedFunc(slices.Values(s.NFS.ListUnpublishedFiles()),
 		func(a, b nfs.UnpublishedFile) int { return cmp.Compare(b.Age, a.Age) })
 	ctx, cancel := context.WithTimeout(ctx, unpublishedPathTimeout)
