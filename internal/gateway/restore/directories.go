@@ -153,13 +153,14 @@ func (r *restorer) writeInheritedMarker(
 	if stored, err := r.findMarkerAttributes(ctx, &last, model.Attributes{}); stored == nil {
 		return false, err
 	}
-	inherited, isProven, err := r.findImplicitPermissions(ctx, current.Key, descendants)
-	if inherited == nil {
+	implicit, err := r.findImplicitPermissions(ctx, current.Key, descendants)
+	if implicit == nil {
 		return false, err
 	}
+	inherited := &implicit.permissions
 	attributes, err := r.findMarkerAttributes(ctx, &last, *inherited)
 	// The marker of a private directory can have been stuck.
-	if attributes == nil || (!isProven || !isAbsenceKnown) && attributes.IsExposedBy(*inherited) {
+	if attributes == nil || (!implicit.isProven || !isAbsenceKnown) && attributes.IsExposedBy(*inherited) {
 		return false, err
 	}
 	if isChanged = current.IsDeleteMarker || attributes.GetPermissions() != *inherited; !isChanged || r.request.IsDryRun {
@@ -168,33 +169,45 @@ func (r *restorer) writeInheritedMarker(
 	source := &namespace.ExportSource{Sync: namespace.EntrySync{Source: &last.ObjectRef}}
 	attributes.Mode, attributes.UID, attributes.GID = inherited.Mode, inherited.UID, inherited.GID
 	source.Snapshot.Stat = model.Stat{Kind: model.KindDirectory, Attributes: *attributes}
-	return true, r.uploadSource(ctx, source, last.Version, &current)
+	err = r.uploadSource(ctx, source, last.Version, &current)
+	if err == nil && implicit.isEstimate {
+		err = errInheritanceUnknown
+	}
+	return true, err
+}
+
+// implicitPermissions are those that a directory had without a marker.
+type implicitPermissions struct {
+	permissions model.Attributes
+	// isProven is that of findImplicitOrigin, and isEstimate that of findInheritedPermissions.
+	isProven, isEstimate bool
 }
 
 // findImplicitPermissions returns those that the directory at prefix had without a marker at the requested time, or nil
 // if nothing shows that it existed so.
 func (r *restorer) findImplicitPermissions(
 	ctx context.Context, prefix string, descendants []bucket.Version,
-) (permissions *model.Attributes, isProven bool, err error) {
+) (*implicitPermissions, error) {
+	var permissions *model.Attributes
 	deleted, err := r.findDeletedMarker(ctx, prefix, r.request.Time)
 	if deleted != nil { // The directory has kept its permissions.
 		permissions, err = r.findMarkerAttributes(ctx, deleted, r.Syncer.GetDefaults().Directory)
 	}
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	if permissions != nil {
-		return new(permissions.GetPermissions()), true, nil
+		return &implicitPermissions{permissions: permissions.GetPermissions(), isProven: true}, nil
 	}
 	origin, isProven, err := r.findImplicitOrigin(ctx, prefix, descendants)
 	if err != nil || origin.IsZero() {
-		return nil, false, err
+		return nil, err
 	}
-	permissions, _, err = r.findInheritedPermissions(ctx, prefix, origin)
+	permissions, isEstimate, err := r.findInheritedPermissions(ctx, prefix, origin)
 	if err != nil || permissions == nil {
-		return nil, false, cmp.Or(err, errMarkerUnknown)
+		return nil, cmp.Or(err, errMarkerUnknown)
 	}
-	return permissions, isProven, nil
+	return &implicitPermissions{*permissions, isProven, isEstimate}, nil
 }
 
 // checkAncestors fails if a directory above key could not be restored.

@@ -29,7 +29,11 @@ func (r *restorer) findImplicitOrigin(
 	if index := slices.IndexFunc(markers, func(marker bucket.Version) bool {
 		return !marker.LastModified.After(r.request.Time)
 	}); index >= 0 {
-		markers, removalTime = markers[:index], markers[index].LastModified
+		// A client can delete a marker that never existed. Only an older one can have expired.
+		if hasObjectVersion(markers[index:]) || r.Bucket.GetTime().Sub(markers[len(markers)-1].LastModified) >= minExpiryAge {
+			removalTime = markers[index].LastModified
+		}
+		markers = markers[:index]
 	}
 	// A program can have edited, renamed or removed the object that created the directory.
 	page, err := r.Bucket.ListVersions(ctx, bucket.VersionsRequest{Prefix: prefix})

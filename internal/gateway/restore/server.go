@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -134,8 +135,9 @@ func (r *restorer) changeKey(
 			}
 		}
 	}
-	if err == nil && isReported && !r.request.IsDryRun && strings.HasSuffix(restored.Key, "/") {
-		err = r.Syncer.SyncMarker(ctx, restored.Key)
+	isWritten := isReported && !r.request.IsDryRun && (err == nil || errors.Is(err, errInheritanceUnknown))
+	if isWritten && strings.HasSuffix(restored.Key, "/") {
+		err = cmp.Or(r.Syncer.SyncMarker(ctx, restored.Key), err)
 	}
 	if err != nil {
 		restored.Failure, isReported = err.Error(), true
