@@ -193,6 +193,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [After a short fault, checks of the bucket starved the imports](bugs/checks-starved-the-imports.md)
 - [Some checks used outdated permissions, or counted group 0](bugs/checks-with-outdated-permissions.md)
 - [A `chmod` that waited through a recovery succeeded without effect](bugs/chmod-during-a-recovery.md)
+- [On SeaweedFS, a `chmod` of a directory with a client's marker never reached the bucket](bugs/chmod-of-a-clients-marker-on-seaweedfs.md)
 - [A chown of a new file changed the owner of another user's object](bugs/chown-of-a-later-file.md)
 - [The last close succeeded although the bytes were discarded](bugs/close-after-failed-close.md)
 - [Commands acted on another path than their argument named](bugs/command-paths.md)
@@ -237,6 +238,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A rename kept an emptied subdirectory](bugs/emptied-subdirectory-in-rename.md)
 - [On MinIO with encryption no rmdir was exported](bugs/encrypted-marker.md)
 - [Higher seeds of the engine's simulation](bugs/engine-oracle-gaps.md)
+- [The documented erasure missed a retained copy of a very long name](bugs/erasure-missed-a-shortened-retained-copy.md)
 - [An upload that spanned 33 deletes of its key was dropped](bugs/evicted-deletions.md)
 - [A prefix that MinIO excludes from versioning was served](bugs/excluded-versioning.md)
 - [An exclusive create failed for a deleted key](bugs/exclusive-create-of-a-deleted-key.md)
@@ -263,6 +265,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A flock upgrade that times out in the queue keeps a stale snapshot (open)](bugs/flock-upgrade-that-times-out.md)
 - [On MinIO a large object of the type multipart/form-data was never exported](bugs/form-content-type.md)
 - [Two runs of the format test took each other's addresses](bugs/format-test-and-its-addresses.md)
+- [A former owner listed an NFS file as unpublished for good](bugs/former-owner-listed-a-copied-draft.md)
 - [The former owner of a file could call fchmod](bugs/former-owner.md)
 - [A leader whose clock omitted a pause answered stale reads](bugs/frozen-clock.md)
 - [`fsck` passed a stuck file that kept changing](bugs/fsck-of-a-changing-file.md)
@@ -365,6 +368,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [The export of a marker dropped the permissions of an object client's marker](bugs/marker-below-an-export.md)
 - [A moved directory left its former marker in the bucket](bugs/marker-beside-restored-body.md)
 - [A moved private directory was restored as a public one](bugs/marker-of-moved-directory.md)
+- [On MinIO, a plain PUT of a private directory's marker made `recover` open it](bugs/marker-overwritten-in-place.md)
 - [One marker PUT scanned a whole directory in one command](bugs/marker-scanned-a-directory-in-one-command.md)
 - [A clock skew gave files the wrong permissions after a marker PUT](bugs/marker-time-on-two-clocks.md)
 - [Open directories grew the mount's memory without a bound](bugs/memory-of-listings.md)
@@ -527,6 +531,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Restore filled a directory whose marker had failed](bugs/restore-below-failed-marker.md)
 - [`restore` opened a private file below a marker that an object client had written again](bugs/restore-below-rewritten-marker.md)
 - [On MinIO, restore created a directory that the store does not list](bugs/restore-created-an-unlisted-directory.md)
+- [`restore` left a directory with wrong permissions after the delete of a marker, and did not say so](bugs/restore-guessed-a-directorys-permissions.md)
 - [Restore made a conflict copy of the content that it reverted](bugs/restore-made-conflict-copy.md)
 - [`restore --at` selected an upload that was never current](bugs/restore-of-buried-upload.md)
 - [`restore` reported success for directories that kept later permissions](bugs/restore-of-directory-without-its-marker.md)
