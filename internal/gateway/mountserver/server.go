@@ -168,7 +168,12 @@ func handleAtLeader[Request, Response any](
 			c.term = term
 			s.recordLoad(conn.Identity(), request)
 			start := time.Now()
+			needsWithholding := conn.HasPeerBefore(5) && !changesOwnOverwrite(request)
 			response, err := serve(c, ctx, request)
+			if needsWithholding && err == nil && response != nil {
+				response = new(*response) // Other calls can share it.
+				withholdPendingOwners(response)
+			}
 			if reply, isClocked := any(response).(protocol.Clocked); isClocked && err == nil && reply.GetClock().Shard == 0 {
 				*reply.GetClock() = model.ShardTime{Shard: term.leader.Shard, Term: term.leader.Term, Uptime: int64(clock.Now())}
 			}

@@ -38,6 +38,8 @@ type Conn struct {
 	writer    frameWriter
 	done      chan struct{}
 	suspected chan struct{}
+	// peerVersion is the Peer.ClusterVersion of an accepted connection, and otherwise 0.
+	peerVersion int
 	// sendLimit is the peer's limit on the size of this end's messages.
 	sendLimit int
 	// probeInterval is raised by tests that must not depend on the machine's load.

@@ -92,3 +92,8 @@ func (s *Server) ListHosts() (hosts []Peer) {
 	}
 	return hosts
 }
+
+// HasPeerBefore reports whether a server has accepted c from a build that knows only versions below clusterVersion.
+func (c *Conn) HasPeerBefore(clusterVersion int) bool {
+	return c.peerVersion != 0 && c.peerVersion < clusterVersion
+}

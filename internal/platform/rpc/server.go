@@ -204,7 +204,7 @@ func (s *Server) addConn(conn *Conn, peer Peer) error {
 		conn.account.connCount++
 		s.hostAccounts[conn.identity.Name] = conn.account
 	}
-	s.conns[conn] = peer
+	s.conns[conn], conn.peerVersion = peer, peer.ClusterVersion
 	return nil
 }
 
