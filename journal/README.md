@@ -233,6 +233,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A drain made an archived object a stuck key](bugs/drain-of-archived-object.md)
 - [`drain` failed because of a stuck import](bugs/drain-stuck-keys.md)
 - [Two kinds of check for a lost event were dropped](bugs/dropped-checks-of-used-names.md)
+- [A mount of version 4 that connected during a waiting `chown` admitted the former owner](bugs/earlier-mount-during-a-waiting-chown.md)
 - [An early backup led every shard once no peer remembered its disk](bugs/early-backup-without-witness.md)
 - [Older releases of SeaweedFS check a condition before the body](bugs/early-conditions-on-seaweedfs.md)
 - [A rename kept an emptied subdirectory](bugs/emptied-subdirectory-in-rename.md)
@@ -472,6 +473,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A read succeeded under a lock that another host held](bugs/read-under-freed-lock.md)
 - [A copy from `recover` could replace an unrelated file](bugs/recovery-copy-in-ancestor.md)
 - [`recover` exited with 0 after it had named losses](bugs/recovery-exit-status.md)
+- [`recover` exported an erased document again](bugs/recovery-exported-an-erased-document.md)
 - [`recover` destroyed objects that the bucket had](bugs/recovery-exports.md)
 - [`recover` discarded drafts, and changes that waited in outboxes](bugs/recovery-of-drafts-and-outboxes.md)
 - [`recover` dropped a directory that had just been emptied](bugs/recovery-of-emptied-directory.md)

@@ -12,7 +12,7 @@
 | `conflicts resolve`, and a PUT after an unlink, restored the former owner | They read the stored permissions | They read the shown ones |
 
 **Rejected:** a nil check alone in `recover`, which reverts the change. Exporting the new owner at once, which gives it the overwritten bytes at a second site.
-Sending an old mount the intersection of both sets, which needs a change to every reply with a stat.
+Sending an old mount the intersection of both sets, which needs a change to every reply with a stat ([done later](earlier-mount-during-a-waiting-chown.md)).
 
 **Cost:** one request when an overwrite with a waiting change is given up. The kept id pins its entry until the next rewrite. `status` reads each provisional entry.
 
