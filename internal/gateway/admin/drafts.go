@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/state"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
@@ -20,6 +22,8 @@ import (
 
 // publicationTimeout is how long drain and sync wait for the close or unlock that publishes a draft.
 const publicationTimeout = 10 * time.Second
+
+const connectionProbeTimeout = time.Second
 
 // namedDraft is a draft with the current path of its file.
 type namedDraft struct {
@@ -54,11 +58,29 @@ func findDraftPath(ctx context.Context, paths *pathUpdater, draft *namespace.Dra
 	return EncodeEntryPath(path), err
 }
 
-// listStoppedShards returns the data shards most of whose voters are known to be down.
-func (c *Client) listStoppedShards() (stopped []statemachine.ShardID) {
+// listStoppedShards returns the data shards most of whose voters are down. The topology knows that only while the
+// system shard has a quorum, so a gateway that refuses a connection counts too. One that is slow does not.
+func (c *Client) listStoppedShards(ctx context.Context) (stopped []statemachine.ShardID) {
+	ctx, cancel := context.WithTimeout(ctx, connectionProbeTimeout)
+	defer cancel()
 	topology := c.Router.Topology()
+	var refusingNodes sync.Map
+	var probes sync.WaitGroup
+	for _, node := range topology.ListNodes() {
+		probes.Go(func() {
+			_, err := c.Router.GetConn(ctx, node)
+			if err != nil && ctx.Err() == nil {
+				refusingNodes.Store(node, true)
+			}
+		})
+	}
+	probes.Wait()
+	isUp := func(node membership.NodeID) bool {
+		_, isRefusing := refusingNodes.Load(node)
+		return topology.IsUp(node) && !isRefusing
+	}
 	for shard, placement := range topology.Shards {
-		down := slices.DeleteFunc(slices.Clone(placement.Voters), topology.IsUp)
+		down := slices.DeleteFunc(slices.Clone(placement.Voters), isUp)
 		if shard != int(statemachine.SystemShard) && 2*len(down) >= len(placement.Voters) {
 			stopped = append(stopped, statemachine.ShardID(shard))
 		}

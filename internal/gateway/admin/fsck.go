@@ -89,7 +89,7 @@ func (c *Client) Check(ctx context.Context, options CheckOptions) (*CheckReport,
 	if err != nil || len(run.report.PageProblems) > 0 {
 		return &run.report, err
 	}
-	run.report.StoppedShards = c.listStoppedShards()
+	run.report.StoppedShards = c.listStoppedShards(ctx)
 	drafts, err := c.listDrafts(ctx, options.Path, run.report.StoppedShards)
 	if err != nil {
 		return nil, err

@@ -395,6 +395,10 @@ func (e *entryExporter) mergePermissions(
 	}
 	_, stored := current.GetAttributes(*attributes)
 	if stored.GetPermissions() != attributes.GetPermissions() {
+		isSuperseded, err := e.isMarkerSuperseded(ctx, source)
+		if isSuperseded || err != nil {
+			return false, err
+		}
 		common := attributes.Intersect(stored)
 		sticky := (attributes.Mode | stored.Mode) & syscall.S_ISVTX
 		common.Mode = common.Mode&attributes.Mode&stored.Mode | sticky

@@ -22,11 +22,14 @@ func TestOutdatedSurvivorRevertsNoLaterPermissions(t *testing.T) {
 	f.RunScript(0, "sleep 2; chmod 711 inbox") // The store's times have whole seconds.
 	f.RequireCommand("sync", "/")
 	f.DenyExports("new/")
-	f.RunScript(0, "umask 022; mkdir new; mkdir -m 700 new/home; chown 1001 new/home; echo first >new/salaries")
+	f.RunScript(0, `umask 022; mkdir new; mkdir -m 700 new/{home,unordered}; chown 1001 new/*
+		echo first >new/salaries`)
 	f.RequireCommand("node", "wait")
 	f.Gateways[0].Kill()
 
+	f.RunScript(0, "chown 2002 new/unordered")
 	f.SetStoreFaults(control.Faults{})
+	f.RequireCommand("sync", "/")
 	f.RunScript(0, "chown 2002 new/home; chmod 600 new/salaries; echo second >>new/salaries")
 	_, err := f.Bucket.Delete(t.Context(), "inbox/scan", bucket.Condition{Unconditional: true})
 	require.NoError(t, err)
@@ -40,7 +43,9 @@ func TestOutdatedSurvivorRevertsNoLaterPermissions(t *testing.T) {
 	f.WaitForStatusText("shards without a leader: 13")
 	runRecovery(f, "--lost", "2,3")
 
-	f.RequirePermissions(map[string]string{"new/home": "0 700", "inbox/scan": "0 600", "new/salaries": "0 600"})
+	f.RequirePermissions(map[string]string{"new/home": "2002 700", "inbox/scan": "0 600", "new/salaries": "0 600"})
+	// An export of the first owner can have been in progress, and then orders the two.
+	require.Contains(t, []string{"0 700", "2002 700"}, f.RunScript(0, "stat -c '%u %a' new/unordered"))
 	require.Equal(t, "600", f.RunScript(0, "stat -c %a new/salaries.conflict-*"))
 }
 

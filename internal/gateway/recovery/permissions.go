@@ -330,6 +330,30 @@ func (e *entryExporter) protectReplacement(ctx context.Context, source *namespac
 	return e.storeKeyPermissions(ctx, e.caller, unstored)
 }
 
+// isMarkerSuperseded reports whether the lost gateways have exported the permissions of source, a marker, below the
+// current version. That one is then the later change.
+func (e *entryExporter) isMarkerSuperseded(ctx context.Context, source *namespace.ExportSource) (bool, error) {
+	const maxVersionCount = 64
+	var unknown []bucket.Version
+	err := e.Bucket.ScanHistory(ctx, e.key, func(version *bucket.Version) bool {
+		if version.IsDeleteMarker || source.Sync.RefersTo(e.key, version.Version) {
+			return false
+		}
+		unknown = append(unknown, *version)
+		return len(unknown) < maxVersionCount
+	})
+	for index := 1; err == nil && index < len(unknown); index++ {
+		version := &unknown[index]
+		err = e.FetchMetadata(ctx, version)
+		_, attributes := version.GetAttributes(model.Attributes{})
+		if err == nil && engine.DescribeExport(&version.Object).ID != "" &&
+			attributes.GetPermissions() == source.Snapshot.Stat.Attributes.GetPermissions() {
+			return true, nil
+		}
+	}
+	return false, ignoreKeyRefusal(err)
+}
+
 // restrictToCurrentVersion removes from source, a conflict copy, the access that the version with its name denies. An
 // export with another owner can be that of a later chown, which no survivor has seen.
 func (e *entryExporter) restrictToCurrentVersion(ctx context.Context, source *namespace.ExportSource) error {

@@ -23,11 +23,6 @@ func TestFsckOfAFileNamesTheStoppedShardsInsteadOfWaiting(t *testing.T) {
 	for _, id := range lost {
 		f.Gateways[id-1].Kill()
 	}
-	f.WaitForText("^false false$", func() string {
-		_ = client.Router.RefreshTopology(t.Context())
-		topology := client.Router.Topology()
-		return fmt.Sprint(topology.IsUp(lost[0]), topology.IsUp(lost[1]))
-	})
 	report, err := f.RunCommand("fsck", "ledger")
 	require.Contains(t, report, "Differences: 0")
 	require.Regexp(t, fmt.Sprintf(`shards \[.*\b%d\b.*have no quorum`, stopped), err)
