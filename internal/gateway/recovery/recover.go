@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +22,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/version"
+	"duplexfs.dev/duplexfs/internal/security/auditlog"
 )
 
 const (
@@ -300,10 +302,15 @@ func (r *Report) AddAuditLog(auditLog io.Reader) error {
 	for lines.Buffer(nil, 16<<20); lines.Scan(); {
 		r.addClusterChange(lines.Bytes())
 		var change AuditedChange
-		if json.Unmarshal(lines.Bytes(), &change) != nil || change.Path == "" {
+		if json.Unmarshal(lines.Bytes(), &change) != nil {
 			continue
 		}
-		if limit, isBehind := completeUntil[change.Shard]; isBehind && change.Time.After(limit) {
+		limit, isBehind := completeUntil[change.Shard]
+		if change.Action == auditlog.GapMessage && len(completeUntil) > 0 { // It stands for a change on any shard.
+			limit = slices.MinFunc(slices.Collect(maps.Values(completeUntil)), time.Time.Compare)
+			change.Path, isBehind = "/", true
+		}
+		if change.Path != "" && isBehind && change.Time.After(limit) {
 			r.DoubtfulChanges = append(r.DoubtfulChanges, change)
 		}
 	}

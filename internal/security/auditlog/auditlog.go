@@ -31,7 +31,7 @@ type Log struct {
 // if path is empty. Log rotation needs no signal. From then on, neither a blocked file nor a blocked standard error
 // stops a caller.
 func Install(path string) (*Log, error) {
-	log.SetOutput(startQueuedWriter(log.Writer(), func() {}))
+	log.SetOutput(startQueuedWriter(log.Writer(), func() {}, nil))
 	if path == "" {
 		return nil, nil
 	}
@@ -39,13 +39,22 @@ func Install(path string) (*Log, error) {
 	if _, err := file.Write(nil); err != nil {
 		return nil, fmt.Errorf("open the audit log: %w", err)
 	}
-	output := startQueuedWriter(file, lostCount.Inc)
+	output := startQueuedWriter(file, lostCount.Inc, formatGap)
 	handler := slog.NewJSONHandler(output, nil)
 	// slog's built-in handler writes through package log, which SetDefault would redirect into a cycle.
 	defer log.SetOutput(log.Writer())
 	defer log.SetFlags(log.Flags())
 	slog.SetDefault(slog.New(slog.NewMultiHandler(slog.Default().Handler(), auditFilter{handler})))
 	return &Log{handler, output}, nil
+}
+
+// GapMessage is the msg of the record that follows lost ones. Each of those precedes its time.
+const GapMessage = "audit records lost"
+
+// formatGap starts a new line, because a failed write can have left half a record.
+func formatGap(lostCount int64) []byte {
+	return fmt.Appendf(nil, "\n"+`{"time":%q,"level":"WARN","msg":%q,"audit":true,"count":%d}`+"\n",
+		time.Now().Format(time.RFC3339Nano), GapMessage, lostCount)
 }
 
 // IsBlocked reports whether records are queued or lost because a write has timed out. l can be nil.
@@ -74,9 +83,6 @@ func (f *appendingFile) Write(data []byte) (byteCount int, err error) {
 	}
 	if err == nil {
 		byteCount, err = f.file.Write(data)
-	}
-	if err != nil {
-		lostCount.Inc()
 	}
 	return byteCount, err
 }
