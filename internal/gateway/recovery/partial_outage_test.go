@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/testing/admintest"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
@@ -40,6 +42,7 @@ const checkNewFile = "grep -q new created"
 func TestRecoveryKeepsRandomChangesOfAPartialOutage(t *testing.T) {
 	t.Parallel()
 	const claimCount, draftCount, minAcknowledgedCount = 60, 4, 15
+	const directoryCount = claimCount + draftCount + 30 // NFS hosts change the last ones.
 	seed := cmp.Or(*recoverySeed, 1)
 	t.Logf("-recovery-seed %d", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -49,7 +52,7 @@ func TestRecoveryKeepsRandomChangesOfAPartialOutage(t *testing.T) {
 	})
 	// After its rename, the entries and the key records of a directory are on different shards.
 	f.RunScript(0, fmt.Sprintf(`for index in {1..%d}; do
-		mkdir -p in$index/notes; echo saved >in$index/scan; mv in$index claim$index; done`, claimCount+draftCount))
+		mkdir -p in$index/notes; echo saved >in$index/scan; mv in$index claim$index; done`, directoryCount))
 	f.RequireCommand("drain")
 	admintest.WaitForReport(f, func(report admin.Status) bool { return report.State.PageCount > 0 }, "status")
 	f.RequireCommand("node", "wait")
@@ -59,8 +62,13 @@ func TestRecoveryKeepsRandomChangesOfAPartialOutage(t *testing.T) {
 		admintest.StageDraft(t, address, fmt.Sprintf("claim%d/scan", index), fmt.Sprint("draft ", index))
 	}
 	f.RequireCommand("node", "wait")
-	for _, id := range lost {
-		f.Gateways[id-1].Kill()
+	var survivingAddresses []string
+	for index, gateway := range f.Gateways {
+		if slices.Contains(lost, membership.NodeID(index+1)) {
+			gateway.Kill()
+		} else {
+			survivingAddresses = append(survivingAddresses, f.Info.NFSAddresses[index])
+		}
 	}
 
 	var operations sync.WaitGroup
@@ -80,10 +88,25 @@ func TestRecoveryKeepsRandomChangesOfAPartialOutage(t *testing.T) {
 			}
 		})
 	}
+	var nfsCount atomic.Int64
+	nfsContext, stopNFSHosts := context.WithCancel(t.Context())
+	defer stopNFSHosts()
+	for index := claimCount + draftCount + 1; index <= directoryCount; index++ {
+		directory, operation := fmt.Sprint("claim", index), nfsOperations[random.IntN(len(nfsOperations))]
+		address := survivingAddresses[random.IntN(len(survivingAddresses))]
+		operations.Go(func() {
+			if runNFSOperation(nfsContext, address, directory, operation.run) == nil {
+				checkByDirectory.Store(directory, operation.check)
+				nfsCount.Add(1)
+			}
+		})
+	}
 	require.Eventually(t, func() bool { return acknowledgedCount.Load() >= minAcknowledgedCount },
 		admintest.ConditionTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return nfsCount.Load() > 0 }, admintest.ConditionTimeout, time.Millisecond)
 	hasRecoveryBegun.Store(true)
 	runRecovery(f, "--lost", fmt.Sprintf("%d,%d", lost[0], lost[1]))
+	stopNFSHosts()
 	operations.Wait()
 
 	for directory, check := range checkByDirectory.Range {
@@ -97,5 +120,5 @@ func TestRecoveryKeepsRandomChangesOfAPartialOutage(t *testing.T) {
 	for index := claimCount + 1; index <= claimCount+draftCount; index++ {
 		require.Contains(t, bodies, fmt.Sprint("draft ", index))
 	}
-	t.Logf("acknowledged changes: %d", acknowledgedCount.Load())
+	t.Logf("acknowledged changes: %d through FUSE, %d over NFS", acknowledgedCount.Load(), nfsCount.Load())
 }
