@@ -60,18 +60,18 @@ func TestOpenAfterARestartDoesNotWaitForAnOvertakenDelete(t *testing.T) {
 func TestKnownBugSavedBytesAreNotEncryptedAtRest(t *testing.T) {
 	const secret = "the content of a private file"
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Hosts: 1, Stores: 1, GatewayArgs: e2e.LongLease})
-	f.Hosts[0].MustWriteFile("doc", secret)
-	f.Cluster.Gateways[0].Kill()
-	paths, err := filepath.Glob(filepath.Join(f.Cluster.Gateways[0].DataDirectory, "raft", "log", "*"))
-	require.NoError(t, err)
 	var violation error
-	for _, path := range paths {
-		if segment, _ := os.ReadFile(path); bytes.Contains(segment, []byte(secret)) {
-			violation = fmt.Errorf("%s has the saved bytes as plain text", path)
+	for attempt := 0; violation == nil && attempt < 10; attempt++ { // A checkpoint can drop the segment.
+		f.Hosts[0].MustWriteFile("doc", secret)
+		paths, err := filepath.Glob(filepath.Join(f.Cluster.Gateways[0].DataDirectory, "raft", "log", "*"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			if segment, _ := os.ReadFile(path); bytes.Contains(segment, []byte(secret)) {
+				violation = fmt.Errorf("%s has the saved bytes as plain text", path)
+			}
 		}
 	}
-	require.NoError(t, f.Cluster.Gateways[0].Restart(t.Context()))
-	devclustertest.LogViolation(t, "K27", violation) // A checkpoint can have dropped the segment.
+	devclustertest.ExpectViolation(t, "unencrypted disks", violation)
 }
 
 func TestKnownBugMoveOfALargeDirectoryOutlastsTheConvergenceLimit(t *testing.T) {

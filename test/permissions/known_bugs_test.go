@@ -3,9 +3,13 @@ package permissions
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/api/keymap"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
+	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
 // See journal/bugs/inherited-permissions-that-stay-unknown.md.
@@ -53,4 +57,38 @@ func TestKnownBugVersionThatIsErasedWithoutAnEventPassesOnNoPermissions(t *testi
 	f.RestartFirstGateway()
 	f.RunTool("sync", f.Directory)
 	expectOpenedFile(f, "erased private version", "doc")
+}
+
+func TestKnownBugRecordThatAMirrorDeletesWithoutAnEventOpensItsFile(t *testing.T) {
+	f := e2e.StartSmallCluster(t)
+	overwritePrivateFile(f, "doc")
+	waitForPermissionRecords(f, 1)
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{LossRate: 1}})
+	client := s3client.New(&f.Cluster.Info, permissionRecordPrefix)
+	versionsByName, err := client.ListVersions(t.Context())
+	require.NoError(t, err)
+	for name := range versionsByName {
+		_, err := client.DeleteObject(t.Context(), name)
+		require.NoError(t, err)
+	}
+	f.StartSuccessorCluster()
+	expectOpenedFile(f, "deleted permission record", "doc")
+}
+
+func TestKnownBugRetainedCopyOfARemovedDirectoryPassesToRoot(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir open; chown 1001:1001 open")
+	f.ImportObject("open/doc", "upload")
+	f.ApplyToGateways(control.Rule{
+		Action: control.Deny, Operations: e2e.WriteOperations, KeyPrefix: keymap.RetainedPrefix,
+	})
+	f.Hosts[0].RunScript(e2e.FormatAsUser(1001, "printf saved > open/doc; rm open/doc") + "; rmdir open")
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForRetainedCopies(e2e.RetainedCopies{"open/doc": {"upload"}})
+	keysByPath, err := f.ListRetainedKeys()
+	require.NoError(t, err)
+	retained := &e2e.Fixture{T: t, Bucket: f.OpenRetainedBucket()}
+	owner := retained.HeadObject(keysByPath["open/doc"][0]).Metadata["file-owner"]
+	devclustertest.ExpectViolation(t, "copy of a removed directory", e2e.CompareContent("1001", []byte(owner)))
 }
