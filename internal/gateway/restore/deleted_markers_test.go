@@ -9,9 +9,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/admintest"
 )
 
-func deleteMarker(f *admintest.Fixture, prefix string) {
+func deleteKey(f *admintest.Fixture, key string) {
 	f.MarkTime()
-	_, err := f.Bucket.Delete(f.T.Context(), prefix, bucket.Condition{Unconditional: true})
+	_, err := f.Bucket.Delete(f.T.Context(), key, bucket.Condition{Unconditional: true})
 	require.NoError(f.T, err)
 	f.MarkTime()
 }
@@ -19,7 +19,7 @@ func deleteMarker(f *admintest.Fixture, prefix string) {
 func TestRestoreReportsADirectoryWhoseInheritedOwnerIsUnknown(t *testing.T) {
 	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
 	f.RunScript(0, "mkdir -m 755 inbox; echo kept >inbox/notes; chown 1001:1001 inbox")
-	deleteMarker(f, "inbox/")
+	deleteKey(f, "inbox/")
 	f.PutObject("inbox/case/scan", "uploaded")
 	moment := f.MarkTime()
 	f.RequirePermissions(map[string]string{"inbox/case": "1001 755"})
@@ -36,9 +36,27 @@ func TestRestoreIgnoresTheDeleteOfAMarkerThatNeverExisted(t *testing.T) {
 	f.PutObject("inbox/scan", "uploaded")
 	f.MarkTime()
 	f.RunScript(0, "echo saved >inbox/notes; cat inbox/scan; rm inbox/scan")
-	deleteMarker(f, "inbox/")
+	deleteKey(f, "inbox/")
 	moment := f.MarkTime()
 	f.RunScript(0, "chmod 711 inbox")
 	f.RequireCommand("restore", "inbox", "--at", moment)
 	f.RequirePermissions(map[string]string{"inbox": "0 755"})
+}
+
+func TestRestoreGivesAVanishedDirectoryNoLaterOwnerOfItsParent(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+	f.PutObject("inbox/case/scan", "uploaded")
+	f.MarkTime()
+	f.RunScript(0, "echo edited >>inbox/case/scan")
+	f.MarkTime()
+	f.RunScript(0, "chown 1001:1001 inbox")
+	moment := f.MarkTime()
+	f.RequirePermissions(map[string]string{"inbox/case": "0 755"})
+	deleteKey(f, "inbox/case/scan")
+	f.WaitForText("^inbox$", func() string { return f.RunScript(0, "find inbox || true") })
+	output, err := f.RunCommand("restore", "inbox", "--at", moment)
+	require.Error(t, err, output)
+	require.Contains(t, output, "inbox/case/: the key is restored with the narrowest permissions")
+	f.RequirePermissions(map[string]string{"inbox/case": "0 755", "inbox/case/scan": "0 644"})
+	f.RequireCommand("restore", "inbox", "--at", moment)
 }

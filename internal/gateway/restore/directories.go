@@ -102,11 +102,16 @@ func (r *restorer) restoreUnselectedDirectory(ctx context.Context, prefix string
 		return err
 	}
 	marker, err := r.findVersionAt(ctx, prefix, r.request.Time)
-	if err != nil || marker == nil && len(history) == 0 {
+	if err != nil {
 		return err
 	}
 	if marker != nil {
 		r.restoreVersion(ctx, marker)
+		return ctx.Err()
+	}
+	if len(history) == 0 {
+		r.changeKey(ctx, RestoredKey{Key: prefix, Time: r.request.Time, WasDeleted: true},
+			func(*RestoredKey) (bool, error) { return r.recreateImplicitDirectory(ctx, prefix, descendants) })
 		return ctx.Err()
 	}
 	restored := RestoredKey{Key: prefix, Time: r.request.Time, WasDeleted: history[0].IsDeleteMarker}

@@ -1,12 +1,15 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
+	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
 // maxExportLag is the time within which a healthy cluster exports the marker of a new directory.
@@ -53,6 +56,34 @@ func (r *restorer) findImplicitOrigin(
 		origin = oldest
 	}
 	return origin, false, nil
+}
+
+// recreateImplicitDirectory gives a marker to a directory that never had one and has vanished, if a parent's marker has
+// changed since the oldest of descendants. The directory can have kept the earlier permissions.
+func (r *restorer) recreateImplicitDirectory(
+	ctx context.Context, prefix string, descendants []bucket.Version,
+) (isChanged bool, err error) {
+	origin := slices.MinFunc(descendants, compareWriteTimes).LastModified
+	permissions, isEstimate, err := r.findInheritedPermissions(ctx, prefix, origin)
+	if err != nil || !isEstimate {
+		return false, err
+	}
+	page, err := r.Bucket.List(ctx, bucket.ListRequest{Prefix: prefix, Limit: 1})
+	if err != nil || len(page.Versions) > 0 || page.IsTruncated {
+		return false, err
+	}
+	defaults, err := r.Syncer.FindDefaults(ctx, prefix)
+	if err != nil || defaults.Directory == *permissions {
+		return false, err
+	}
+	if r.request.IsDryRun {
+		return true, nil
+	}
+	stat := model.Stat{Kind: model.KindDirectory, Attributes: *permissions}
+	stat.Attributes.ModifyTime, stat.Attributes.AccessTime = origin.UnixNano(), origin.UnixNano()
+	absent := &bucket.Version{Object: bucket.Object{ObjectRef: model.ObjectRef{Key: prefix}}}
+	err = r.uploadSource(ctx, &namespace.ExportSource{Snapshot: model.Snapshot{Stat: stat}}, "", absent)
+	return true, cmp.Or(err, errInheritanceUnknown)
 }
 
 func compareWriteTimes(left, right bucket.Version) int {
