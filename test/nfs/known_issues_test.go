@@ -80,6 +80,37 @@ func TestRenameBeforeAFlushDoesNotEmptyTheObject(t *testing.T) {
 	devclustertest.ExpectViolation(t, "rename before a flush", violation)
 }
 
+func TestNextHolderDoesNotReadAnEmptyFileBeforeItsUnflushedRewrite(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("lock", "")
+	f.writeFile("report", "")
+	f.mountHost(2).runSource(defineOpens + `
+		lock = os.open("lock", os.O_RDWR)
+		fcntl.flock(lock, fcntl.LOCK_EX)
+		report = open_rewrite("report")
+		fcntl.flock(lock, fcntl.LOCK_UN)
+		write_synced(report, b"new")`)
+	devclustertest.ExpectViolation(t, "unflushed rewrite of an empty file", f.mountHost(1).checkSource(`
+		fcntl.flock(os.open("lock", os.O_RDWR), fcntl.LOCK_EX)
+		assert get_errno(read_file, "report") or read_file("report") == "new"`))
+}
+
+func TestReadWriteRewriteOfAnEmptyFileWithoutCreateIsPublishedWhole(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("report", "")
+	f.mountHost(0).runSource(defineOpens + `
+		write_synced(os.open("report", os.O_RDWR | os.O_TRUNC), b"half")`)
+	devclustertest.ExpectViolation(t, "rewrite of an empty file without O_CREAT", f.checkContent("report", ""))
+}
+
+func TestCloseOfAChildPublishesATemporaryFile(t *testing.T) {
+	f := newFixture(t)
+	f.mountHost(1).runSource(`
+		temporary = os.open("temporary", os.O_RDWR | os.O_CREAT | os.O_EXCL)
+		write_file("temporary", "new")`)
+	devclustertest.ExpectViolation(t, "close beside the creator", f.checkContent("temporary", "new"))
+}
+
 func TestProcessDoesNotExcludeItselfThroughASecondOpen(t *testing.T) {
 	f := newFixture(t)
 	f.writeFile("report", "old")

@@ -88,17 +88,23 @@ func TestReclaimedAppenderFollowsOtherAppends(t *testing.T) {
 // Linux sends no SETATTR for the O_TRUNC of an empty file, and after a stat it opens by handle.
 func TestReadWriteRewriteOfAnEmptyFileIsPublishedWhole(t *testing.T) {
 	f := newFixture(t)
+	f.writeFile("report", "")
 	h := f.mountHost(0)
-	for name, flags := range map[string]string{"with create": "os.O_CREAT", "without create": "0"} {
-		f.writeFile(name, "")
-		h.runSource(defineOpens + fmt.Sprintf(`
-		os.stat(%q)
-		report = os.open(%[1]q, os.O_RDWR | os.O_TRUNC | %s)
-		write_synced(report, b"half")`, name, flags))
-		f.requireContent(name, "")
-		h.runSource(`os.write(report, b" and rest"); os.close(report)`)
-		f.requireContent(name, "half and rest")
-	}
+	h.runSource(defineOpens + `
+		os.stat("report")
+		report = os.open("report", os.O_RDWR | os.O_TRUNC | os.O_CREAT)
+		write_synced(report, b"half")`)
+	f.requireContent("report", "")
+	h.runSource(`os.write(report, b" and rest"); os.close(report)`)
+	f.requireContent("report", "half and rest")
+}
+
+func TestReadWriteAppenderOfAnEmptyFileIsPublishedAtOnce(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("log", "")
+	f.mountHost(0).runSource(defineOpens + `
+		write_synced(os.open("log", os.O_RDWR | os.O_APPEND), b"a,")`)
+	f.requireContent("log", "a,")
 }
 
 // SQLite takes one lock for all connections of a process, so that lock must refresh each of their descriptors.

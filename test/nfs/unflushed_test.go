@@ -59,6 +59,20 @@ func TestOutputOfADaemonThatWasStartedUnderALockStaysUsable(t *testing.T) {
 		os.unlink("out")`)
 }
 
+// The waiters for two lock files have opened them with O_TRUNC, as flock(1) recommends.
+func TestUnlockDoesNotRefuseTheOpensOfLockFiles(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("lock", "1234")
+	f.writeFile("other", "")
+	f.mountHost(0).runSource(defineOpens + `
+		first = open_log("lock")
+		fcntl.flock(first, fcntl.LOCK_EX)
+		second, other = open_rewrite("lock"), open_rewrite("other")
+		fcntl.flock(first, fcntl.LOCK_UN)
+		fcntl.flock(second, fcntl.LOCK_EX)
+		open_rewrite("lock"), open_rewrite("other")`)
+}
+
 func TestReadOfAFileThatWasRenamedBeforeItsFlushFails(t *testing.T) {
 	for name, hasTarget := range map[string]bool{"replacement": true, "new name": false} {
 		t.Run(name, func(t *testing.T) {

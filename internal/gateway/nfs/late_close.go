@@ -27,6 +27,8 @@ const (
 	closeTimeout = 5 * time.Second
 	// flushTimeout ends those failures after a rename. Linux flushes within 35 s by default, so it had nothing to flush.
 	flushTimeout = time.Minute
+	// noLockFile never has a lock, so that no open fails after closeTimeout.
+	noLockFile = model.RootDirectory
 )
 
 // expectClose precedes a call after which other programs would have the content of v, had the host flushed it: the

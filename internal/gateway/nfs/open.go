@@ -252,7 +252,7 @@ func (c *openCall) openExisting(location model.Location) error {
 	stat := opened.GetStat()
 	added := &view{handle: c.client.makeHandle(location, &stat), file: opened}
 	added.usage.lacksCreate = c.lacksCreate() && !c.isReclaim
-	added.usage.mayBeRewrite = added.usage.lacksCreate && c.mode.hasWrite() && stat.Size == 0
+	added.usage.mayBeRewrite = added.usage.lacksCreate && c.mode == writeMode && stat.Size == 0
 	if added.usage.mayBeRewrite || c.truncates() && entry.Stat.Size == 0 {
 		added.handle.viewNumber = emptyRewriteFlag
 	}

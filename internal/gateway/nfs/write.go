@@ -482,7 +482,11 @@ func (c *compound) publishGuardedViews(locked *view, grantSequence uint64) (err 
 		case !isGuarded || v.hasExclusiveLock():
 		case isCommitted:
 			err = cmp.Or(err, c.publishOpenView(v))
-		case v.draft.isRewrite && (v.isEditing() || v.usage.mayBeRewrite):
+		case !v.draft.isRewrite || !v.isEditing() && !v.usage.mayBeRewrite:
+		case v.handle.inode == locked.handle.inode: // The next holder has opened the lock file with O_TRUNC.
+		case v.file.GetNewestStat().Size == 0: // So can the waiter for another lock.
+			c.expectClose(v, noLockFile)
+		default:
 			c.expectClose(v, locked.handle.inode)
 		}
 		owner.unlockFile(file)
