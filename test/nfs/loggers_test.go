@@ -220,3 +220,19 @@ func TestAppendersAndALockedEditorLoseNoRecord(t *testing.T) {
 		})
 	}
 }
+
+// The stat of another process flushes the pages that a write call has filled so far.
+func TestFirstPageOfALockedAppendIsNotPublishedAlone(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("log", "old,")
+	ctx, client := t.Context(), f.connectClient(f.cluster.Info.NFSAddresses[0])
+	file, err := client.OpenFile(ctx, f.lookupPath(client, f.name), makeOpen("log", nfsv4.OPEN4_SHARE_ACCESS_BOTH))
+	require.NoError(t, err)
+	_, err = file.LockFile(ctx)
+	require.NoError(t, err)
+	firstPart := strings.Repeat("a", 4092)
+	require.NoError(t, file.WriteBytes(ctx, []byte(firstPart), 4))
+	f.requireContent("log", "old,")
+	require.NoError(t, file.WriteBytes(ctx, []byte("a,"), 4096))
+	f.requireContent("log", "old,"+firstPart+"a,")
+}

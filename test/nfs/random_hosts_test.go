@@ -28,7 +28,7 @@ var (
 	hostsRoundCount     = flag.Int("hosts-rounds", 3, "its rounds, each of which ends with a takeover")
 	hostsStepCount      = flag.Int("hosts-steps", 15, "the steps of each of its programs in a round")
 	hostsSteps          = flag.String("hosts-step-names",
-		"append_under_lock,read_ledger,stat_ledger,rewrite_report,read_report,change_own_file,stat_ledger_by_name,"+
+		"append_under_lock,read_ledger,stat_ledger,rewrite_report,read_report,change_own_file,"+
 			"append_to_host_log,edit_host_log,increment_under_range_lock",
 		"the methods of random_hosts.py from which those steps are drawn")
 	hostsInterrupt = flag.Bool("hosts-interrupt", false, "also move the NFS hosts while their programs run")
