@@ -23,6 +23,8 @@ const (
 	snapshotRetryDelay   = 500 * time.Millisecond
 )
 
+var errSnapshotRefused = errors.New("the receiver refused it")
+
 // idleStream closes its connection when no bytes move for snapshotIdleTimeout.
 type idleStream struct {
 	connection *connection
@@ -57,7 +59,11 @@ func (r *replica) startSnapshot(to, term uint64) {
 				return
 			}
 			slog.Warn("cannot send a snapshot", "group", r.group, "peer", receiver.node, "error", err.Error())
-			outcome = raft.SnapshotFailure
+			// The receiver may already have the entries. SnapshotFinish only makes Raft probe at the snapshot's index,
+			// while after a failure it would send the same snapshot until the group gets another entry.
+			if !errors.Is(err, errSnapshotRefused) {
+				outcome = raft.SnapshotFailure
+			}
 		}
 		rt.postEvent(func() {
 			r.snapshotReceivers = slices.DeleteFunc(r.snapshotReceivers, func(id uint64) bool { return id == to })
@@ -94,7 +100,7 @@ func (r *replica) sendSnapshot(receiver *peer, sent *hello, header *snapshotHead
 		return err
 	}
 	if _, err := readRecord[wire.Empty](c); err != nil {
-		return fmt.Errorf("the receiver refused it: %w", err)
+		return fmt.Errorf("%w: %w", errSnapshotRefused, err)
 	}
 	if err := snapshot.Stream(stream); err != nil {
 		return err

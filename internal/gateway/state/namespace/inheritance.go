@@ -21,14 +21,16 @@ const (
 	vacancyLifetime = 10 * time.Second
 )
 
-// makeFormerFileKey returns a key among the forwarding records, with which it is reclaimed.
+// makeFormerFileKey returns a key among the forwarding records, with which it is reclaimed. An empty
+// name, which no valid request has, would give the key of the directory's Forward.
 func makeFormerFileKey(generation uint64, location model.Location) []byte {
 	return append(kv.MakeKey(tableForward, generation, uint64(location.Directory)), location.Name...)
 }
 
 // recordFormerFile runs before a file program takes entry from its name.
 func recordFormerFile(txn *statemachine.Txn, entry *Entry) {
-	if origins := entry.Sync.listOrigins(); len(origins) > 0 && entry.Stat.Kind == model.KindFile {
+	if origins := entry.Sync.listOrigins(); len(origins) > 0 && entry.Stat.Kind == model.KindFile &&
+		entry.location.Name != "" {
 		attributes := entry.GetKeyAttributes(txn.ClusterVersion)
 		if pending := entry.Stat.PendingPermissions; pending != nil { // The next file lacks the overwritten bytes.
 			protocol.SetPermissions.Copy(&attributes, pending)
@@ -144,6 +146,9 @@ func (e *Entry) inheritFromBase(reader kv.Reader, request *protocol.SaveRequest,
 
 // FindFormerFile returns the record of location and its key, or nil.
 func FindFormerFile(reader kv.Reader, location model.Location) (key []byte, former *FormerFile) {
+	if location.Name == "" {
+		return nil, nil
+	}
 	current := GetGeneration(reader)
 	for _, generation := range []uint64{current, current - 1} {
 		key = makeFormerFileKey(generation, location)
