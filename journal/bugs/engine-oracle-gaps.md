@@ -23,3 +23,4 @@ The [fourth review](../decisions/fourth-review-of-changed-checks.md) narrowed th
 
 Seed 1420486 with hard links and seed 1723011 of the plain simulation still fail, and have no exemption: [a needless copy after a repeated export](repeated-export-at-failover.md).
 Seed 1660607 with clock steps reported replaced content under its former name in one build, and passes in a later one. Its trace was not read.
+Seed 1656054 found [a marker that differs from its directory](marker-during-renames.md).
