@@ -152,6 +152,7 @@ func (m *model) listGuardedRewrites(held *grant) (rewrites []*handle) {
 			}
 		}
 	}
-	m.rejectIf(len(rewrites) > 1) // In which order are they saved?
+	// In which order are they saved? That matters only if one can lose a race.
+	m.rejectIf(len(rewrites) > 1 && slices.ContainsFunc(rewrites, (*handle).isStale))
 	return rewrites
 }

@@ -81,6 +81,7 @@ type handle struct {
 	// inherited is the handle whose unsaved changes the open has read, and inheritedRevision what it had then.
 	inherited         *handle
 	inheritedRevision revision
+	inheritedBase     int
 	// openThread has made the open.
 	openThread int
 	// mayHaveEndedRewrite follows a truncation by path of the opener, which can count as a save of the handle.
@@ -274,15 +275,17 @@ func (m *model) inheritChanges(h *handle) {
 		// Which of two does it read? Can it read changes that will lose a race?
 		m.rejectIf(h.inherited != nil || other.isStale() || other.truncator != nil || h.findVisibleWriter() != nil)
 		m.rejectIf(!m.hasDescriptor(other)) // Does a descriptor count that the process has closed since its fork?
-		h.inherited, h.inheritedRevision = other, other.revision
+		h.inherited, h.inheritedRevision, h.inheritedBase = other, other.revision, other.base
 	}
 }
 
-// readInheritedChanges predicts a read of h only until the inherited handle changes or is saved.
+// readInheritedChanges predicts a read of h until the inherited handle changes, or h can have advanced.
 func (m *model) readInheritedChanges(h *handle) prediction {
 	other, seen := h.inherited, &h.inheritedRevision
-	m.rejectIf(other.base != h.base || other.isStale() || !other.isDirty() || len(other.changes) != len(seen.changes) ||
-		m.mayHoldLock(h))
+	newer := h.file.revisions[h.inheritedBase+1:]
+	isUnsaved := len(newer) == 0 && other.isDirty() && len(other.changes) == len(seen.changes)
+	isSaved := len(newer) == 1 && !other.isDirty() && slices.Equal(newer[0].changes, seen.changes)
+	m.rejectIf(other.isStale() || !isUnsaved && !isSaved || m.grantTime > h.openTime)
 	return prediction{local: h.file.localContent, mount: seen.content}
 }
 

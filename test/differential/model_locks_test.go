@@ -138,7 +138,7 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 		}
 		h.conflictCopy = nil
 	}
-	m.grants = append(m.grants, requested)
+	m.grants, m.grantTime = append(m.grants, requested), m.time
 	m.advanceReaders(h.file, isHolder)
 	for _, other := range h.file.handles {
 		if other == h || o.Call == "setlk" && other.opener == m.caller {

@@ -282,3 +282,15 @@ fsync after a synchronous append has no changes of its own:
 fsync after a synchronous append through a read-write handle has no changes of its own:
   t0 open 7 a CREAT|TRUNC|WRONLY; t0 write 7 hhh 0; t0 close 7; t0 open 8 a CREAT|RDWR; t0 write 8 D 0;
   t1 open 54 a APPEND|CREAT|SYNC|TRUNC|RDWR; t1 write 54 m 5; t1 fsync 54
+an heir keeps reading the changes after their save: >
+  t0 open 2 a CREAT|RDWR; t0 write 2 xxx 0; t0 fsync 2; t0 write 2 y 1; t0 fork 3; t3 open 4 a RDONLY; t3 read 4;
+  t0 fsync 2; t3 read 4
+an heir under an earlier lock reads the changes: >
+  t0 open 2 a CREAT|RDWR; t0 write 2 xxx 0; t0 fsync 2; t0 open 5 b CREAT|RDWR; t0 flock 5 exclusive; t0 write 2 y 1;
+  t0 fork 3; t3 open 4 a RDONLY; t3 read 4
+an unlock saves two rewrites that began under its lock: >
+  t0 open 2 a CREAT|RDWR; t0 write 2 xxx 0; t0 close 2; t0 open 3 b CREAT|RDWR; t0 write 3 xxx 0; t0 close 3;
+  t0 open 4 d/c CREAT|RDWR; t0 flock 4 exclusive; t0 open 5 a TRUNC|WRONLY; t0 open 6 b TRUNC|WRONLY; t0 write 5 y 0;
+  t0 write 6 z 0; t0 write 4 w 0; t0 flock 4 unlock; t1 open 7 a RDONLY; t1 read 7; t1 open 8 b RDONLY; t1 read 8
+a truncation by path cuts the unsaved writes of its process: >
+  t0 open 2 a CREAT|RDWR; t0 write 2 xxxxx 0; t0 fsync 2; t0 write 2 yyy 0; t0 truncate a 2; t0 fsync 2; t0 read 2
