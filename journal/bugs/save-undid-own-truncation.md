@@ -19,3 +19,14 @@ An independent tester (a model) found both cases. They need one process and no f
 - **Rejected:** to publish the truncation before the append. That ends the rewrite of `program > log` when the program also appends to `log` by name.
 - **Fix:** a handle whose only writes are those of saves that it has followed keeps following.
 - **Test:** `TestTruncationOfAnOpenDescriptorOutlastsAppendsByName`.
+
+## Regressions of those fixes
+
+- **A synced append became zeros,** as an independent tester (a model) showed. The handle followed the save of an *earlier* extension through a third descriptor, and applied its own truncation to the appended bytes again.
+  It now follows only an append, or a later rewrite (`TestAppendByNameOutlastsAnEarlierExtensionAndTruncation`).
+- **`truncate` by name after such an append** cut the newest revision, which still had the old bytes first. The call now publishes that handle beforehand.
+  A comparison with a local disk found that, in 3,000 random programs of one process with up to 9 opens, resizes, appends and writes.
+- It also found an older fault: the truncation was dropped if it had removed only a hole, so the appended bytes followed zeros.
+- **Open:** until that descriptor is saved, the newest revision has the old bytes before the appended ones, and a resize or a write through a further descriptor refers to those.
+  Of 8,000 further programs, 5 ended with an appended byte in neither the file nor a conflict copy, against 19 with the previous release. Retained copies were not inspected.
+  To publish the truncation with the first append would end that, and has not been tried (`TestKnownBugSecondDescriptorResizesTheContentBeforeAnUnsavedTruncation`).

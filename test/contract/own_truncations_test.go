@@ -3,6 +3,7 @@ package contract
 import (
 	"testing"
 
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 )
 
@@ -28,13 +29,19 @@ check_truncation("rewritten", os.O_TRUNC, b"abcde", 2)
 check_truncation("extended", os.O_TRUNC, b"ab", 12)
 check_truncation("preallocated", os.O_TRUNC, b"", 12)
 
+write_file(local + "appended", b"old")
+descriptor = os.open(local + "appended", os.O_WRONLY | os.O_TRUNC)
+write_file(local + "appended", b"abc", os.O_APPEND)
+os.truncate(local + "appended", 2)
+os.close(descriptor)
+
 write_file(local + "mapped", b"0123456789")
 mapping = mmap.mmap(os.open(local + "mapped", os.O_RDWR), 0)
 mapping[:5] = b"abcde"
 os.truncate(local + "mapped", 3)
 mapping.flush()`)
 	f.WaitForTree(e2e.Tree{
-		"edited": "abc", "partly cut": "ab", "locked": "abc", "rewritten": "ab", "mapped": "abc",
+		"edited": "abc", "partly cut": "ab", "locked": "abc", "rewritten": "ab", "mapped": "abc", "appended": "ab",
 		"extended": "ab" + string(make([]byte, 10)), "preallocated": string(make([]byte, 12)),
 	})
 }
@@ -44,6 +51,34 @@ func TestTruncationOfAnOpenDescriptorOutlastsAppendsByName(t *testing.T) {
 	f.Hosts[0].RunScript(`printf old | tee locked plain rewritten
 (flock 9; printf a >> locked; printf b >> locked) 9> locked
 exec 3> plain; printf a >> plain; printf b >> plain; printf c >> plain; exec 3>&-
-exec 3> rewritten; printf a >> rewritten; printf new > rewritten; printf b >> rewritten; exec 3>&-`)
-	f.WaitForTree(e2e.Tree{"locked": "ab", "plain": "abc", "rewritten": "newb"})
+exec 3> rewritten; printf a >> rewritten; printf new > rewritten; printf b >> rewritten; exec 3>&-
+truncate -s 2 sparse; exec 3> sparse; printf a >> sparse; exec 3>&-`)
+	f.WaitForTree(e2e.Tree{"locked": "ab", "plain": "abc", "rewritten": "newb", "sparse": "a"})
+}
+
+func TestAppendByNameOutlastsAnEarlierExtensionAndTruncation(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
+write_file(local + "log", b"old")
+extender = os.open(local + "log", os.O_WRONLY)
+os.ftruncate(extender, 9000)
+truncator = os.open(local + "log", os.O_WRONLY | os.O_TRUNC)
+write_file(local + "log", b"record", os.O_APPEND)
+os.close(extender)
+os.close(truncator)`)
+	f.WaitForTree(e2e.Tree{"log": "record"})
+}
+
+func TestKnownBugSecondDescriptorResizesTheContentBeforeAnUnsavedTruncation(t *testing.T) {
+	devclustertest.ExpectViolation(t, "resize beside a followed truncation", e2e.UseSharedCluster(t).FindViolation("n", `
+write_file(local + "log", b"old")
+truncator = os.open(local + "log", os.O_WRONLY | os.O_TRUNC)
+write_file(local + "log", b"new", os.O_APPEND)
+os.ftruncate(truncator, 1)
+other = os.open(local + "log", os.O_WRONLY)
+os.ftruncate(other, 1)
+os.fsync(truncator)
+os.close(other)
+os.close(truncator)
+print(read_file(local + "log").decode())`))
 }

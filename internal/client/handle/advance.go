@@ -157,7 +157,7 @@ func (h *Handle) FollowSave(saved *Saved, following Following) bool {
 	if saved.appended.end > 0 {
 		advance.Cause = ByOwnAppend
 	}
-	if !h.CanAdvanceTo(&newer.Stat, advance) {
+	if !h.CanAdvanceTo(&newer.Stat, advance) || h.couldLoseSavedWrites(saved, following) {
 		return false
 	}
 	h.ownAppend = saved.appended
@@ -189,11 +189,21 @@ func (h *Handle) FollowSave(saved *Saved, following Following) bool {
 	return true
 }
 
+// couldLoseSavedWrites reports whether h has the writes of earlier saves, whose order with saved is unknown. Only an
+// append keeps them, and only a later rewrite is known to replace them.
+func (h *Handle) couldLoseSavedWrites(saved *Saved, following Following) bool {
+	isRewrite := saved.changes != nil && saved.changes.retained == 0 && saved.changes.HasWrites() && !following.IsLater
+	return h.hasOnlySavedWrites && !h.isTruncatedAway && saved.appended.end == 0 && !isRewrite
+}
+
 // isResizeObsolete reports whether the resize of h, which precedes the changes of saved, has no effect that they lack.
 func (h *Handle) isResizeObsolete(saved *Saved) bool {
 	stat := &saved.Snapshot.Stat
 	if saved.changes == nil || saved.changes.base.Stat.Revision > h.base.Stat.Revision {
 		return true
+	}
+	if saved.appended.end > 0 && h.IsTruncated() { // Even a truncated hole decides where the appended bytes are.
+		return false
 	}
 	hasTruncatedBytes := slices.ContainsFunc(saved.Snapshot.Extents.Clip(h.retained, stat.Size),
 		func(extent model.Extent) bool { return extent.Revision < stat.Revision })

@@ -116,6 +116,9 @@ func (d *draft) IsOverwriting() bool {
 // IsTruncatedAway reports whether the save of another handle's truncation would drop the writes.
 func (d *draft) IsTruncatedAway() bool { return d.isTruncatedAway }
 
+// HasOnlySavedWrites reports whether the draft is a truncation plus the writes of the saves that it has followed.
+func (d *draft) HasOnlySavedWrites() bool { return d.hasOnlySavedWrites }
+
 // IsBare reports whether the only change is a create, a truncation or an extension.
 func (d *draft) IsBare() bool { return d.kind == Resized }
 

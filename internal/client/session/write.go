@@ -150,6 +150,22 @@ func (f *File) SetSize(caller Caller, size uint64) error {
 	})
 }
 
+// SaveFollowedTruncation precedes a truncation by name of the file id. It publishes the caller's truncation that saves
+// have followed, because the newest revision still has the removed bytes before those that the new size refers to.
+func (s *Session) SaveFollowedTruncation(caller Caller, id model.InodeID) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isDue := func(h *openHandle) bool { return h.opener == caller.Actor && h.hasChanges() && h.HasOnlySavedWrites() }
+	due := cmp.Or(s.inodes[id], &inode{}).listWriters(isDue)
+	if len(due) == 0 {
+		return nil
+	}
+	latest := slices.MaxFunc(due, func(a, b *openHandle) int { // The others follow its save.
+		return cmp.Compare(a.authors.lastSequence, b.authors.lastSequence)
+	})
+	return s.finishCall(caller, latest.save(s.remote.NewCallContext(), &saveOptions{caller: caller}))
+}
+
 // RepeatSize follows the save of a truncation by name, which caller has made through f. The handles with unsaved
 // changes of caller get that size too, since their saves would undo it.
 func (f *File) RepeatSize(caller Caller, size uint64) (err error) {

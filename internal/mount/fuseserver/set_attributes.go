@@ -193,6 +193,10 @@ func (s *server) truncateFile(input *fuse.SetAttrIn, target *attributeTarget, si
 		err := opened.recordFencing(target.header, setSize(opened.file))
 		return opened.file.GetStat(), err
 	}
+	err := s.session.SaveFollowedTruncation(truncater, target.stat.Inode)
+	if err != nil {
+		return model.Stat{}, err
+	}
 	file := target.file
 	if file == nil || !target.isWritable || file.GetOpener() != truncater.Actor {
 		checkAccess := func(attributes model.Attributes) error {
@@ -201,7 +205,6 @@ func (s *server) truncateFile(input *fuse.SetAttrIn, target *attributeTarget, si
 			}
 			return s.checkAccess(target.header, attributes, fuse.W_OK)
 		}
-		var err error
 		file, err = s.session.OpenFile(truncater, target.ref, session.OpenOptions{Write: true, CheckAccess: checkAccess})
 		if err != nil {
 			return model.Stat{}, err
@@ -212,7 +215,7 @@ func (s *server) truncateFile(input *fuse.SetAttrIn, target *attributeTarget, si
 	truncated := s.nodes[target.id]
 	s.mutex.Unlock()
 	s.dropSiblingPages(truncated)
-	err := setSize(file)
+	err = setSize(file)
 	if err == nil {
 		err = file.PublishDraft(truncater)
 	}
