@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster"
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
 )
 
@@ -31,9 +32,10 @@ func takeOverMount(f *fault) error {
 	return err
 }
 
-// killTakeover kills the previous or the new process at a random time of a takeover.
-func killTakeover(f *fault) error {
-	target := f.chooseProcess()
+func killTakeover(f *fault) error { return f.interruptTakeover(f.chooseProcess()) }
+
+// interruptTakeover kills the previous or the new process at a random time of a takeover.
+func (f *fault) interruptTakeover(target *devcluster.Process) error {
 	ctx, killSuccessor := context.WithCancel(f.ctx)
 	defer killSuccessor()
 	predecessor, err := os.FindProcess(target.PID())

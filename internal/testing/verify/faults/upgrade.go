@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"slices"
+	"sync"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/platform/clock"
@@ -11,8 +13,14 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/history"
 )
 
-// upgradeStepDelay lets the load run on each mixture of versions.
-const upgradeStepDelay = time.Second
+const (
+	// upgradeStepDelay lets the load run on each mixture of versions.
+	upgradeStepDelay = time.Second
+	// maxStepDuration covers a finalization, or the first commands of an upgraded gateway.
+	maxStepDuration = time.Second
+
+	gatewayKill, takeoverKill = "gateway-kill", "host-takeover-kill"
+)
 
 // upgradeStep gives process binary, or finalizes the upgrade if process is nil.
 type upgradeStep struct {
@@ -35,7 +43,8 @@ func planUpgrade(cluster *devcluster.Cluster, next string) []upgradeStep {
 	return steps
 }
 
-// RunUpgrade follows the procedure of a rolling upgrade to the executable next, between the faults of Run.
+// RunUpgrade follows the procedure of a rolling upgrade to the executable next, between the faults of Run. If Kinds
+// has gateway-kill or host-takeover-kill, those faults also interrupt the steps themselves.
 func (i *Injector) RunUpgrade(ctx context.Context, next string) error {
 	for _, step := range planUpgrade(i.Cluster, next) {
 		domain, name, run := Gateway, "gateway-upgrade", upgradeGateway
@@ -69,23 +78,66 @@ func upgradeGateway(f *fault, step upgradeStep) error {
 	}
 	step.process.Stop()
 	step.process.Binary = step.binary
-	return f.restartProcesses(f.ctx, []*devcluster.Process{step.process}, false)
+	err = f.restartProcesses(f.ctx, []*devcluster.Process{step.process}, false)
+	if err != nil {
+		return err
+	}
+	return f.interruptStep(gatewayKill, func(kill *fault) error { return kill.killSoon(step.process) })
+}
+
+// interruptStep runs and records inject as a fault of its own, in half of the calls, if Kinds has name.
+func (f *fault) interruptStep(name string, inject func(*fault) error) error {
+	if !slices.ContainsFunc(f.Kinds, func(kind Kind) bool { return kind.Name == name }) || f.random.IntN(2) == 0 {
+		return nil
+	}
+	interruption := *f
+	interruption.record = history.Fault{Name: name, Target: f.record.Target, Start: f.Recorder.Now()}
+	err := inject(&interruption)
+	interruption.record.End = f.Recorder.Now()
+	f.Recorder.RecordFault(interruption.record)
+	return err
+}
+
+// killSoon kills target within maxStepDuration, and restarts it.
+func (f *fault) killSoon(target *devcluster.Process) error {
+	_ = clock.Sleep(f.ctx, drawDuration(f.random, 0, maxStepDuration))
+	killProcesses(f.setTargets(target))
+	return f.restartAfterDelay(target)
 }
 
 func upgradeHost(f *fault, step upgradeStep) error {
 	f.setTargets(step.process)
 	step.process.Binary = step.binary
+	err := f.interruptStep(takeoverKill, func(kill *fault) error { return kill.interruptTakeover(step.process) })
+	if err != nil {
+		return err
+	}
 	return f.repeatStep(func() error { return step.process.TakeOver(f.ctx) })
 }
 
 func finalizeUpgrade(f *fault, step upgradeStep) error {
+	newCommand := func() *exec.Cmd {
+		return exec.CommandContext(f.ctx, step.binary, "node", "finalize", "--cluster", f.Cluster.InfoPath())
+	}
+	err := f.interruptStep(gatewayKill, func(kill *fault) error {
+		err := f.waitUntilHealthy()
+		if err != nil {
+			return err
+		}
+		var finalization sync.WaitGroup
+		defer finalization.Wait()
+		finalization.Go(func() { _ = newCommand().Run() }) // Each outcome is valid, and the command is repeated.
+		return kill.killSoon(kill.chooseProcess())
+	})
+	if err != nil {
+		return err
+	}
 	return f.repeatStep(func() error {
 		err := f.waitUntilHealthy()
 		if err != nil {
 			return err
 		}
-		command := exec.CommandContext(f.ctx, step.binary, "node", "finalize", "--cluster", f.Cluster.InfoPath())
-		output, err := command.CombinedOutput()
+		output, err := newCommand().CombinedOutput()
 		if err != nil {
 			return fmt.Errorf("%w: %s", err, output)
 		}
