@@ -352,6 +352,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A PUT on a hard link took the lock from the name](bugs/locked-hard-link.md)
 - [A rename that lost to a PUT took its lock to the conflict copy](bugs/locked-rename-that-loses.md)
 - [A record save reverted another lock holder's truncation](bugs/locked-truncation-and-record-save.md)
+- [The log for an offline gateway filled the others' disks](bugs/log-for-an-offline-peer-filled-the-disk.md)
 - [One cut link stopped log truncation](bugs/log-retained-by-cut-link.md)
 - [A key with 5,000 versions delayed its export](bugs/long-history-delayed-export.md)
 - [Long names stayed stuck on MinIO and SeaweedFS](bugs/long-names-on-other-stores.md)
