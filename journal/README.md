@@ -206,6 +206,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [`conflicts list FILE` omitted the file's conflict copies](bugs/conflicts-of-one-file.md)
 - [One refused object ended `fsck --content`](bugs/content-check-refusal.md)
 - [A large file with a control character in its name was never exported](bugs/control-characters-in-xml.md)
+- [Copies of a cluster's disks served beside the originals](bugs/copied-disks-served-beside-the-originals.md)
 - [A client's copy of the export id passed for the gateway's write](bugs/copied-export-id.md)
 - [Copies and winners of races had the wrong permissions](bugs/copies-and-winners-with-wrong-permissions.md)
 - [A renamed directory received another user's private object](bugs/copy-from-former-directory.md)
@@ -219,6 +220,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [The correction for a late marker opened the keys of a private directory](bugs/correction-of-a-private-directory.md)
 - [SeaweedFS corrupted renamed gzip files](bugs/corrupt-gzip-copy.md)
 - [SeaweedFS corrupted large encrypted files](bugs/corrupt-part-copy.md)
+- [A crashed host kept its exported saves on the gateways' disks for 72 hours](bugs/crashed-host-held-exported-chunks.md)
 - [A create or a rename lost to a change that had returned before it](bugs/create-ignored-earlier-put.md)
 - [A cut link was ignored while all gateways were impaired](bugs/cut-link-among-impaired-gateways.md)
 - [A truncated blob file made a gateway panic at every start](bugs/damaged-blob-file.md)
@@ -237,6 +239,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [An early backup led every shard once no peer remembered its disk](bugs/early-backup-without-witness.md)
 - [Older releases of SeaweedFS check a condition before the body](bugs/early-conditions-on-seaweedfs.md)
 - [A rename kept an emptied subdirectory](bugs/emptied-subdirectory-in-rename.md)
+- [The removal of an empty name read a forwarding record as a former file](bugs/empty-name-read-a-forwarding-record.md)
 - [On MinIO with encryption no rmdir was exported](bugs/encrypted-marker.md)
 - [Higher seeds of the engine's simulation](bugs/engine-oracle-gaps.md)
 - [The documented erasure missed a retained copy of a very long name](bugs/erasure-missed-a-shortened-retained-copy.md)
@@ -261,6 +264,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A false 404 destroyed saved files](bugs/false-not-found.md)
 - [An unlock of a removed file caused a warning every 20 s](bugs/false-pin-warning.md)
 - [SIGBUS at the first use of a writable mapping under a lock on another file](bugs/fault-beyond-the-old-end.md)
+- [A gateway whose clock was ahead took a punctual feed for stale](bugs/feed-lag-on-two-clocks.md)
 - [An expired holder wrote through another mount of its host](bugs/fencing-across-mounts.md)
 - [An expired holder wrote through another user's mount of its host](bugs/fencing-across-users.md)
 - [A flock upgrade that times out in the queue keeps a stale snapshot (open)](bugs/flock-upgrade-that-times-out.md)
@@ -276,6 +280,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [fsync returned EINVAL if another handle closed during its save](bugs/fsync-beside-a-close.md)
 - [`fsync` through a second descriptor saved nothing](bugs/fsync-through-second-descriptor.md)
 - [rsync skipped the edit of a file whose mtime was in the future](bugs/future-mtime.md)
+- [Nothing in an audit log showed that records were lost](bugs/gap-in-the-audit-log.md)
 - [A gateway's memory grew with the number of writing hosts](bugs/gateway-memory-grew-with-writers.md)
 - [A gateway with an early or empty disk ran alone](bugs/gateway-with-early-disk.md)
 - [An unlock did not save its guarded file](bugs/grant-after-sibling-close.md)
@@ -286,6 +291,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A health check could dereference nil while a gateway stopped](bugs/health-check-during-shutdown.md)
 - [`status` said "healthy" beside an impaired gateway](bugs/healthy-beside-impaired-gateway.md)
 - ["Healthy, 3 replicas each" with 2 replicas](bugs/healthy-with-missing-replica.md)
+- [A leader change of the root's shard never ended at four times the load](bugs/herd-on-the-root-shard.md)
 - [gzip dropped the stores of a shared mapping](bugs/hidden-stores.md)
 - [An archiver on another host dropped the writes that it could not see](bugs/hidden-writes-on-another-host.md)
 - [A program that read and removed a file dropped the writes that it could not see](bugs/hidden-writes.md)
@@ -339,6 +345,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Late healing below evicted directories](bugs/late-healing-below-evicted-directories.md)
 - [Late mutations lost their position, and retries had no budget](bugs/late-mutations-lost-their-position.md)
 - [A late write hid a delete, or was recovered as a conflict copy](bugs/late-write-hid-a-delete.md)
+- [The end of each lease loads every lock of a shard (open)](bugs/lease-end-loads-every-lock.md)
 - [--lease had no upper bound](bugs/lease-upper-bound.md)
 - [fstat after a lock showed a link for a removed lock file](bugs/link-count-after-lock.md)
 - [A link to a never-saved file fails, or publishes its first half](bugs/link-of-a-never-saved-file.md)
@@ -360,6 +367,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [`cmd > tmp && mv tmp doc` replaced the document although the output was lost](bugs/loss-at-an-exit.md)
 - [A cluster that is lost during a move left private objects without their marker](bugs/lost-cluster-during-a-move.md)
 - [Lookups never corrected a name that was or became a directory](bugs/lost-events-of-directories.md)
+- [A listing that the store had lost waited for 15 minutes](bugs/lost-listing-waited-15-minutes.md)
 - [A proxy's page with status 200 was taken for an object](bugs/maintenance-page.md)
 - [Lock waiters used up a host's calls](bugs/many-lock-waiters.md)
 - [Locks on more than 64 files gave a reader old records](bugs/many-locks.md)
@@ -388,27 +396,32 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A new file was stuck if an unreadable object had its name before](bugs/name-of-unreadable-object.md)
 - [A restart of the mount caused needless conflict copies](bugs/needless-copies-after-restart.md)
 - [A nested shared lock waited behind a writer for ever](bugs/nested-shared-lock.md)
+- [Inherited permissions that no gateway had recorded became wider](bugs/new-cluster-opened-unread-objects.md)
 - [A new cluster repeated a resolved conflict](bugs/new-cluster-repeats-conflict.md)
 - [Without a feed, the first access to a new prefix opened a private file](bugs/new-prefix-without-a-feed.md)
+- [Appends beside a locked editor of the same NFS host were lost](bugs/nfs-appends-beside-a-locked-editor.md)
+- [An NFS append followed a truncation, but not another append](bugs/nfs-appends-did-not-merge-with-appends.md)
 - [An NFS close returned before its publication](bugs/nfs-close-before-publication.md)
+- [An NFS close hid the loss of an edit](bugs/nfs-close-hid-a-lost-edit.md)
 - [Two clusters looked like one NFS server](bugs/nfs-clusters-looked-like-one-server.md)
 - [An NFS lock request that failed had effects](bugs/nfs-failed-lock-had-effects.md)
+- [An NFS lock holder lost its write after it had emptied its file by name](bugs/nfs-holder-lost-its-write-after-a-truncation.md)
+- [An NFS host that returned before its takeover lost its opens](bugs/nfs-host-returned-before-its-takeover.md)
 - [A late reply gave an NFS lock holder an old size](bugs/nfs-late-reply-restored-an-old-size.md)
 - [An NFS listing ended early after a takeover](bugs/nfs-listing-ended-early.md)
 - [A live NFS host stalled or lost its locks](bugs/nfs-live-host-stalled.md)
+- [The first page of a locked NFS append became a revision](bugs/nfs-locked-append-was-split.md)
 - [An NFS reopen missed its own truncation](bugs/nfs-open-beside-a-late-close.md)
 - [NFS opens of `/dev/stderr`, bind mounts and FIFOs failed](bugs/nfs-opens-without-a-name.md)
-- [An NFS takeover changed the result of a call](bugs/nfs-takeover-changed-answers.md)
-- [Other hosts missed an NFS rewrite after an unlock or a rename](bugs/nfs-unflushed-at-unlock-or-rename.md)
-- [The writers of one NFS host mixed their bytes, or undid truncations](bugs/nfs-writers-of-one-host.md)
-- [Appends beside a locked editor of the same NFS host were lost](bugs/nfs-appends-beside-a-locked-editor.md)
-- [An NFS append followed a truncation, but not another append](bugs/nfs-appends-did-not-merge-with-appends.md)
-- [An NFS close hid the loss of an edit](bugs/nfs-close-hid-a-lost-edit.md)
-- [An NFS lock holder lost its write after it had emptied its file by name](bugs/nfs-holder-lost-its-write-after-a-truncation.md)
 - [The end of an NFS overwrite was appended to another host's rewrite](bugs/nfs-overwrite-passed-for-an-append.md)
+- [The NFS differences that stay, and their traces](bugs/nfs-programs-with-equal-requests.md)
+- [Read-write opens with `O_TRUNC` were published in part, or mixed](bugs/nfs-read-write-rewrites.md)
+- [An NFS takeover changed the result of a call](bugs/nfs-takeover-changed-answers.md)
 - [The creator of an NFS temporary file read it as empty after its child had filled it](bugs/nfs-temporary-file-stayed-empty.md)
 - [A wait for an NFS close timed out, and gave old or empty content](bugs/nfs-timeout-gave-old-content.md)
+- [Other hosts missed an NFS rewrite after an unlock or a rename](bugs/nfs-unflushed-at-unlock-or-rename.md)
 - [The unlock of a reader published half of another user's new file](bugs/nfs-unlock-published-another-users-file.md)
+- [The writers of one NFS host mixed their bytes, or undid truncations](bugs/nfs-writers-of-one-host.md)
 - [A write with RWF_NOAPPEND went to the end of the file](bugs/noappend-write.md)
 - [Commands confused the object `out` with the directory `out/`](bugs/object-beside-directory-in-commands.md)
 - [A PUT was dropped while its object was moved away and back](bugs/object-moved-away-and-back.md)
@@ -472,6 +485,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [`certificate list` showed the expiry of a certificate that its host could not store](bugs/read-only-tls-directory.md)
 - [A read that outlasted its lock returned the bytes from before that lock](bugs/read-that-outlasts-its-lock.md)
 - [A read succeeded under a lock that another host held](bugs/read-under-freed-lock.md)
+- [`recover` applied outdated permissions](bugs/recovery-applied-outdated-permissions.md)
 - [A copy from `recover` could replace an unrelated file](bugs/recovery-copy-in-ancestor.md)
 - [`recover` exited with 0 after it had named losses](bugs/recovery-exit-status.md)
 - [`recover` exported an erased document again](bugs/recovery-exported-an-erased-document.md)
@@ -494,6 +508,8 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A refusal by the mount was recorded as a timeout](bugs/refusal-taken-for-a-timeout.md)
 - [A briefly refused HEAD made a private file readable, and dropped an upload](bugs/refused-head.md)
 - [A lock wait that had failed took the lock](bugs/refused-lock-waiter.md)
+- [Under partial SlowDown a large save was never exported](bugs/refused-part-aborted-its-upload.md)
+- [An idle shard sent a refused snapshot for ever](bugs/refused-snapshot-was-repeated.md)
 - [A write after a child's append became a needless conflict copy](bugs/relative-of-deferred-merge.md)
 - [The request loop read /proc](bugs/release-reads-proc-on-the-loop.md)
 - [A hard link that was made again during its export kept the old object](bugs/relinked-name-during-export.md)
@@ -522,6 +538,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [An open through /proc/self/fd returned an older revision](bugs/reopen-after-lookup.md)
 - [Samba's open shared another process's handle or pages](bugs/reopen-of-path-descriptor.md)
 - [Repair chose a gateway with a full disk](bugs/repair-on-a-full-disk.md)
+- [Repeated attributes reverted a `chmod` unless their PUT was imported directly](bugs/repeated-attributes-without-a-base.md)
 - [A repeated export during a leader change makes a save a conflict copy](bugs/repeated-export-at-failover.md)
 - [An extension repeated a truncation over a later write](bugs/repeated-truncation.md)
 - [A load balancer's retry took a file back one save](bugs/repeated-write.md)
@@ -531,6 +548,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A leader change stalled the directory cache of every gateway](bugs/reset-scanned-the-whole-directory-cache.md)
 - [Resolving a conflict discarded unexported saves](bugs/resolve-discarded-saves.md)
 - [A gateway restart dropped the checks that heal lost events](bugs/restart-dropped-name-checks.md)
+- [On MinIO, `restore` after a client's recursive delete opened a private directory](bugs/restore-after-a-recursive-delete-on-minio.md)
 - [Restore filled a directory whose marker had failed](bugs/restore-below-failed-marker.md)
 - [`restore` opened a private file below a marker that an object client had written again](bugs/restore-below-rewritten-marker.md)
 - [On MinIO, restore created a directory that the store does not list](bugs/restore-created-an-unlisted-directory.md)
@@ -561,14 +579,12 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Appends vanished after a rotation on the same host](bugs/rotation-of-empty-log.md)
 - [Salvage deleted an intact object](bugs/salvage-of-intact-object.md)
 - [After a save, Samba granted an exclusive open beside an open reader](bugs/samba-share-mode-after-a-save.md)
-- [A process's own truncation was undone](bugs/save-undid-own-truncation.md)
-- [A strict listing omitted a prefix that was pruned during it](bugs/strict-listing-beside-a-prune.md)
-- [A takeover read nested structs without their locks](bugs/takeover-read-without-a-lock.md)
 - [A --prefix host lost its edit of a file that was moved out](bugs/save-after-leaving-prefix.md)
 - [Saves vanished after `rm` of their conflict copy](bugs/save-after-removed-copy.md)
 - [`close` spun for 60 s and lost the edit](bugs/save-after-vanished-directory.md)
 - [On MinIO a save overrode a delete](bugs/save-over-delete-on-minio.md)
 - [A PUT on a hard link dropped the racing save](bugs/save-through-separated-name.md)
+- [A process's own truncation was undone](bugs/save-undid-own-truncation.md)
 - [Saves at the instant at which a majority is lost](bugs/saves-at-the-loss-of-a-majority.md)
 - [Concurrent scattered saves expired a healthy host's lease](bugs/scattered-range-saves.md)
 - [New hard links made a scattered save fail](bugs/scattered-save-after-new-links.md)
@@ -618,6 +634,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A step of the store's clock hid a racing PUT](bugs/store-clock-step.md)
 - [The output of a shell group was mixed with a write between two of its commands](bugs/stream-after-advance.md)
 - [A strict mount checked content, but not absence](bugs/strict-absence-goes-back-in-time.md)
+- [A strict listing omitted a prefix that was pruned during it](bugs/strict-listing-beside-a-prune.md)
 - [A strict call returned before the bucket had its change](bugs/strict-related-keys.md)
 - [`sync` and strict mode did not wait for a rollback](bugs/sync-after-rollback.md)
 - [Restore and sync returned before hosts had a directory's mode](bugs/sync-before-directory-mode.md)
@@ -632,6 +649,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Tags on an old version restored a deleted file on MinIO](bugs/tagging-event-restored-version.md)
 - [A document got the tags of another, or lost its own](bugs/tags-passed-to-another-document.md)
 - [A takeover made a needless conflict copy](bugs/takeover-forgot-import-order.md)
+- [A takeover read nested structs without their locks](bugs/takeover-read-without-a-lock.md)
 - [One throttled prefix occupied all import workers](bugs/throttled-prefix-occupied-all-workers.md)
 - [SQLite ignored a hot journal whose stat had timed out](bugs/timed-out-stat-of-a-journal.md)
 - [A timeout or an unknown caller gave the size or content from before a lock](bugs/timeout-became-an-old-answer.md)
@@ -639,10 +657,13 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A join token outlived its creator](bugs/token-of-revoked-creator.md)
 - [Four gaps of the tools after an upgrade or a restored backup](bugs/tools-across-an-upgrade.md)
 - [`drain`, `sync`, `fsck`, `status` and a former owner ignored drafts](bugs/tools-ignored-drafts.md)
+- [The tools missed an NFS truncation, an empty file, and a lost draft](bugs/tools-missed-drafts-without-bytes.md)
 - [A former owner could still set a file's times](bugs/touch-by-former-owner.md)
 - [A touch during a write hid the save from pollers](bugs/touch-during-write.md)
 - [Two threads published half of each rewrite](bugs/two-rewrites-by-one-process.md)
 - [One unanswered delete restored earlier uploads](bugs/unanswered-delete-restored-uploads.md)
+- [One key that the store did not serve stalled the reads of all others](bugs/unanswered-downloads-held-the-budget.md)
+- [One upload whose parts hung delayed the other large exports of its gateway](bugs/unanswered-parts-held-the-budget.md)
 - [An unanswered delete on MinIO dropped a racing PUT](bugs/unanswered-unconditional-delete.md)
 - [Many small edits made a file unreadable](bugs/unbounded-extent-list.md)
 - [An open uncovered a masked file](bugs/uncovered-mask.md)
@@ -665,10 +686,12 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A mount that is not root published the half of another user's killed writer](bugs/untraceable-killed-writer.md)
 - [Objects with legal headers could not be exported](bugs/unusual-headers.md)
 - [Objects from before versioning were misread on SeaweedFS](bugs/unversioned-objects-on-seaweedfs.md)
+- [A restart before the finalization dropped the waiting `chown` of an NFS file](bugs/upgrade-dropped-a-waiting-chown.md)
 - [A hard link of cluster version 2 became unreadable](bugs/upgraded-hard-link.md)
 - [The permission check put old bytes over a confirmed upload](bugs/upload-below-permission-copy.md)
 - [An upload below a repeated export was dropped](bugs/upload-below-repeated-export.md)
 - [A fault test failed before its first fault](bugs/verify-start-on-a-starved-machine.md)
+- [A `chown` that waited for a save was lost with the cluster, and failed `sync`](bugs/waiting-chown-lost-with-the-cluster.md)
 - [A change of permissions that waited for a save was dropped, or did not wait](bugs/waiting-permissions-were-dropped.md)
 - [Other code overlooked a change of permissions that waited for a save](bugs/waiting-permissions-were-overlooked.md)
 - [A file's inotify watch and its leases miss other opens on the same host](bugs/watches-and-leases.md)
