@@ -24,3 +24,4 @@ The [fourth review](../decisions/fourth-review-of-changed-checks.md) narrowed th
 Seed 1420486 with hard links and seed 1723011 of the plain simulation still fail, and have no exemption: [a needless copy after a repeated export](repeated-export-at-failover.md).
 Seed 1660607 with clock steps reported replaced content under its former name in one build, and passes in a later one. Its trace was not read.
 Seed 1656054 found [a marker that differs from its directory](marker-during-renames.md).
+Seed 1658906 with multipart exports fails too, as it does at 0d16a283, and has no exemption. It expects a retained copy of a client's copy in place after a `chmod`. The same bytes are retained from an earlier version.
