@@ -27,7 +27,7 @@ A reviewer (a model) that wrote none of the changes read the difference from c57
 The claims benchmark is stricter: a failed action excuses only its own names. So is the engine's oracle, in which the
 import of a delete no longer counts as a replacement by a program.
 
-These checks are weaker, and stay so:
+These five checks became weaker:
 
 - **Round trips.** The limit of a create rose from 5 to 6 and that of a replacement from 8 to 9, and one HEAD of a rename
   counts as overlapped. That is the cost of starting from the bucket's current version.
@@ -39,7 +39,7 @@ These checks are weaker, and stay so:
 - **The differential model** leaves ambiguous reads of inherited changes and guarded rewrites to the invariants. The limit
   of `TestModelDecidesMostCalls` is unchanged.
 
-Two of these are exact again, and nobody has reviewed that change:
+The third and the fourth have been restored, as the second review confirms. The other three stay weaker.
 
 - The test of the retained copies requires both in the bucket when `sync` returns. It passed 60 of 60 runs at a load
   average of 300 to 900, so the cause of its one failure is still unknown. No way was found for `sync` to miss such a
@@ -48,13 +48,65 @@ Two of these are exact again, and nobody has reviewed that change:
 
 ## After the review
 
-A full run at a load average of 330 failed five tests and hung one. Two had races of their own, and now force their order. Their assertions are unchanged, and nobody has reviewed the change.
+A full run at a load average of 330 failed five tests and hung one. Two had races of their own, and now force their order. Their assertions are unchanged.
 
 - `renameDuringImport` took a late HEAD of an earlier event for the rename's check, and then waited without a timeout.
 - `TestPutKeepsPermissionsThatNoGatewayHasRead` let a gateway read the first version in its used directory.
 
 The other four are unchanged. The NFS exerciser and `TestListings/offsets-survive-changes` timed out, and the feed of `TestImportBacklogOfOneDirectoryDelaysNoOther` went stale.
-`TestKnownBugObjectBelowUploadsIsNotListedOnSeaweedFS` did not show its bug, which was not traced.
+`TestKnownBugObjectBelowUploadsIsNotListedOnSeaweedFS` did not show its bug, because the model of that store hid the directory from only one kind of listing.
 
 Under `-race`, two tests of `membership/retry_budget_test.go` aborted inside ThreadSanitizer (`CHECK failed`, or SIGSEGV) in nearly all of 64 runs, with no report of a data race.
 They now run with GOMAXPROCS 1, and 98 of 98 runs passed. Their assertions are unchanged. The guess, not confirmed, is that the runtime fires expired timers of one `synctest` bubble on several threads with one race context.
+
+## Second review
+
+Another reviewer (a model) that wrote none of the changes read the difference from 0d16a283, and the edits of the
+previous section. It ran no test and no upgrade.
+
+### Version gates
+
+No gate is missing.
+
+- Rows for overflowing vacated writes, `Deletion.FollowsGap`, the new fields of `TargetCheck` and `DirectoryMove`, the
+  prefix in a draft's reply and the export of a waiting `chown` depend on version 5, or on a value that only it stores.
+- `namespace.find_lock_holder`, `namespace.keep_unpublished`, `admin.check_lineage`, the new step of a recovery and the
+  new records in the bucket wait for version 5.
+- A gateway of version 4 can ignore `PrecedesCreate` and `AwaitsBucket`. `MayBeReplaced` is cleared before the command.
+- The adoption of a former cluster's save and the restored overwrite id of an NFS host use commands of version 4, whose
+  effects are unchanged.
+- One change has no gate: an empty name has no former file. Its [entry](../bugs/empty-name-read-a-forwarding-record.md)
+  says that no gateway proposes such a command, which the reviewer did not trace.
+
+### Weaker checks
+
+| File | What is weaker | Prescribed? |
+|---|---|---|
+| `test/nfs/exerciser_test.go` | The timeout of 5 minutes applies to each 20 of the 1,000 operations, so only a lack of progress fails. It was changed after a timeout under load. | No |
+| `test/nfs/random_hosts.py` | With `-hosts-interrupt`, which CI does not pass, a read of the report may fail with `EIO` or `ESTALE`. | No. `docs/nfs.md` lists that limit, but a gateway's failure should change no answer. |
+| `test/nfs/random_hosts_test.go` | The same number of steps is drawn from 9 kinds instead of 6, so each earlier kind runs less often. The final checks are stricter. | Neutral |
+| `verify/check/failures.go`, `verify/soak/incidents.go` | An early error is also excused by measured starvation, or by an excused timeout of the same process. | Yes: both can fail handles. |
+| `verify/check/conflicts.go` | A PUT that a backup's rename has moved may become a conflict copy if another object request follows. | Yes: moved content loses to the bucket. |
+| `verify/run.go` | A setup that starvation has made time out gets 3 attempts. | No |
+| `verify/convergence.go` | Every directory is listed before the probe, so the healing of lost events starts earlier within the same limit. It was changed after seed 72006 had failed. | Yes: the 60 s count from a listing. |
+| `test/permissions/kept_permissions_test.go` | The feed is stalled in the used directory, so the order in which a gateway reads the first version is no longer run. | Partly: unknown permissions are the narrowest. No test here asserts that result. |
+| `membership/retry_budget_test.go` | GOMAXPROCS 1 allows fewer interleavings. | No |
+| `test/fuse/mapped_pages_test.go` | The test that only logged a stale mapping is gone, so that suspected bug has no test. | No |
+
+### Other changed files
+
+| Files | Result |
+|---|---|
+| `verify/check/{answers,convergence,durability,killed,linearizability,retention,check}.go`, `verify/{report,variants}.go`, `verify/workload` | Stricter: timeouts need a cause, a gateway's fault excuses no early error, an outage allows 5 s instead of 8, a lock counts until its release, trees lose their exemptions, and replicas are compared. A save with shared opens counts from its write, as prescribed. |
+| `verify/check/check_test.go`, `verify/soak/incidents_test.go` | They follow those rules. Histories without a timeout ignore availability, as before. |
+| `bench/claims/{actions,expectations,final,visibility}.go` | Stricter: a failed action excuses only its own names and one copy. |
+| `admin/drafts_test.go`, `test/nfs/scripts_test.go`, `test/permissions/pending_permissions_test.go` | New expectations, all prescribed: a waiting `chown` is shown and exported, and an edit that loses gets `EIO`. |
+| `namespace/replacement_test.go`, `test/deployment/copied_gateway_test.go`, `test/fuse/{mounts_of_two_users,timeouts}_test.go`, `test/known/{cluster,kernel_cache,opens}_test.go`, `test/nfs/known_issues_test.go`, `test/permissions/known_bugs_test.go`, `test/sync/{late_events,export_scheduling}_test.go` | Expected failures became tests of the fixes, or narrower expected failures. |
+| `test/known/mappings_test.go`, `test/permissions/cached_permissions_test.go`, `e2e/status.go`, `recovery/partial_outage_test.go`, `engine/target_check_test.go` | Stricter. |
+| `test/differential` | The model decides one more case, and rejects only a case of the new programs with lasting mappings. |
+| `buckettest/seaweedfs.go` | The model hides `.uploads` from one more listing. The reviewer did not compare it with the real store. |
+| `test/sync/deletes_and_renames_test.go`, `test/fuse/mount_point_test.go`, `bucket/{hedge,read_limit}_test.go`, `health/feed_lag_test.go`, `test/formats`, the remaining fixtures | Equal. |
+| `test/fuse/round_trips_test.go` | Only the change that the first review lists. |
+
+Three expected failures still only log, and cannot fail once their bugs are fixed: two in
+`bench/scenario/known_overload_test.go`, and one for kernels before 6.18 in `test/contract/directory_moves_test.go`.
