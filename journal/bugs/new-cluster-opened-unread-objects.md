@@ -18,6 +18,10 @@ makes a HEAD and a listing, unless the directory has not changed since its `mkdi
 the same. The times were not measured. A second marker of a client no longer gives the objects since its first one to
 another owner. A client that erases the first version of a key before its import gets a private file.
 
+**Regression,** found by an independent tester (a model). At first every running or stuck move held back the root, so a
+`chown` of it stored `root 0700`. Only a move into a private directory counts now, unless a marker above its old keys
+protects as much. Requiring such a marker of the moved directory itself still failed the tester's script. An old key that has been copied, and whose delete is stuck, no longer counts.
+
 [What stays open](inherited-permissions-that-stay-unknown.md).
 
 **Tests:** `test/permissions/former_permissions_test.go`.

@@ -114,20 +114,39 @@ func startStuckMove(f *e2e.Fixture, t *testing.T, source string) {
 	f.Hosts[0].RunScript("mv " + source + " vault/moved")
 }
 
+func readRootMode(f *e2e.Fixture) string {
+	root, err := f.Bucket.SDK.HeadObject(f.T.Context(),
+		&s3.HeadObjectInput{Bucket: f.Bucket.Bucket, Key: new(".duplexfs/root")})
+	require.NoError(f.T, err)
+	return root.Metadata["file-permissions"]
+}
+
+func TestWiderRootWaitsForNoMoveThatItCannotExpose(t *testing.T) {
+	for name, mode := range map[string]string{"private": "700", "unmarked": "700", "public": "755"} {
+		t.Run(name, func(t *testing.T) {
+			f := e2e.StartSmallCluster(t)
+			f.Hosts[0].RunScript("chmod 700 ..; mkdir -m 755 other; mkdir -m " + mode + " old; echo body > old/doc")
+			f.RunTool("sync", f.Directory)
+			if name == "unmarked" {
+				f.DeleteObject("old/")
+				f.RunTool("sync", f.Directory)
+			}
+			denyWrites(f, t, "other/new/doc")
+			f.Hosts[0].RunScript("mv old other/new; chmod 755 ..")
+			f.WaitUntil(func() error { return e2e.CompareContent("0100755", []byte(readRootMode(f))) })
+			f.SetStoreFaults(control.Faults{})
+		})
+	}
+}
+
 func TestWiderRootWaitsForTheMovesOutOfIt(t *testing.T) {
 	f := e2e.StartSmallCluster(t)
 	f.Hosts[0].RunScript("chmod 700 ..")
 	startStuckMove(f, t, "leaving")
 	f.Hosts[0].RunScript("chmod 755 ..")
-	readRootMode := func() string {
-		root, err := f.Bucket.SDK.HeadObject(t.Context(),
-			&s3.HeadObjectInput{Bucket: f.Bucket.Bucket, Key: new(".duplexfs/root")})
-		require.NoError(t, err)
-		return root.Metadata["file-permissions"]
-	}
-	require.Equal(t, "0100700", readRootMode())
+	require.Equal(t, "0100700", readRootMode(f))
 	f.SetStoreFaults(control.Faults{})
-	f.WaitUntil(func() error { return e2e.CompareContent("0100755", []byte(readRootMode())) })
+	f.WaitUntil(func() error { return e2e.CompareContent("0100755", []byte(readRootMode(f))) })
 }
 
 func TestWiderLargeDirectoryExposesNoKeyThatIsMovingOutOfIt(t *testing.T) {
