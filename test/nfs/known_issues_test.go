@@ -111,6 +111,17 @@ func TestCloseOfAChildPublishesATemporaryFile(t *testing.T) {
 	devclustertest.ExpectViolation(t, "close beside the creator", f.checkContent("temporary", "new"))
 }
 
+func TestLoggerFollowsARotationIfItsHostHasReadTheLogAtAnotherGateway(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("log", "old,")
+	h := f.mountHost(0)
+	h.runSource(defineOpens + `
+		read_file("log")`)
+	h.SetTarget(f.cluster.Info.NFSAddresses[1])
+	h.runSource(`log = open_log("log"); write_file("log", "header,")`)
+	devclustertest.ExpectViolation(t, "cached log after a takeover", h.checkSource(`write_synced(log, b"a,")`))
+}
+
 func TestProcessDoesNotExcludeItselfThroughASecondOpen(t *testing.T) {
 	f := newFixture(t)
 	f.writeFile("report", "old")
