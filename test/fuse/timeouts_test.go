@@ -13,6 +13,7 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/fileagent"
 )
@@ -87,23 +88,42 @@ run_threads(*[lambda index=index: require_equal(get_errno(os.open, str(index), o
 	f.WaitUntil(func() error { return f.Hosts[0].WriteFile("after", nil) })
 }
 
-// With a whole timeout of 2 s for each call, either kind would need over 120 s.
+// Only a call that gets a timeout of its own sends its change.
 func TestTimeoutsOfCallsInOneDirectoryDoNotAddUpWithoutTheBucket(t *testing.T) {
 	f, _ := e2e.StartClusterWithShortTimeout(t, e2e.LongLease)
 	f.WaitUntil(func() error {
-		_, err := f.Hosts[0].TryScript("for index in {0..59}; do echo text > old-$index; done")
+		_, err := f.Hosts[0].TryScript("for index in {0..9}; do echo text > old-$index; done")
 		return err
 	})
 	program := f.StartSuspendedPython(`
 suspend_program()
 for change, prefix in ((os.mkdir, "new"), (os.unlink, "old")):
     run_threads(*[lambda index=index: require_equal(get_errno(change, f"{prefix}-{index}"), errno.EIO)
-        for index in range(60)])`)
+        for index in range(10)])`)
 	f.ApplyToGateways(control.Rule{Action: control.Disconnect})
 	f.WaitForClusterProblem("has no contact")
-	require.NoError(t, program.FinishScript())
+	counts := countRequests(f, program.FinishScript)
+	require.Less(t, counts["mount.create"]+counts["mount.remove"]+counts["mount.mutate_with_page"], 7)
 	f.SetStoreFaults(control.Faults{})
 	f.WaitUntil(func() error { return f.Hosts[0].WriteFile("after", nil) })
+}
+
+func TestKnownBugTimeoutsOfLookupsAddUpWithoutTheBucket(t *testing.T) {
+	f := e2e.StartPrivateCluster(t, devcluster.Config{Gateways: 1, Stores: 1, GatewayArgs: e2e.LongLease})
+	host, err := f.Cluster.AddHost(t.Context(), "--consistency=strict", "--timeout=2s")
+	require.NoError(t, err)
+	f.WaitUntil(func() error {
+		_, err := f.Hosts[0].TryScript("stat " + host.MountPath + "/" + f.Directory)
+		return err
+	})
+	f.ApplyToGateways(control.Rule{Action: control.Disconnect})
+	f.WaitForClusterProblem("has no contact")
+	violation := f.FindViolation("True", `mount = "`+host.MountPath+`"
+start_time = time.monotonic()
+run_threads(*[lambda index=index: require_eio(lambda: os.mkdir(f"{mount}/{index}")) for index in range(4)])
+print(time.monotonic() - start_time < 7)`)
+	f.SetStoreFaults(control.Faults{})
+	devclustertest.ExpectViolation(t, "outages/12", violation)
 }
 
 // writeUntilTimeout writes block to a new file blockCount times, of which the last has timed out.

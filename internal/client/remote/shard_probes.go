@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"sync/atomic"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
@@ -19,19 +18,14 @@ const minProbeWait = time.Second
 type shardProbe struct {
 	startTime          time.Duration
 	answered, admitted chan struct{}
-	// hasQueryTimeout means that a call that changes nothing has timed out, so such calls need the bucket too.
-	hasQueryTimeout atomic.Bool
 }
 
 // StartShardProbe follows a timeout in directory. It starts a probe of the shard that has its entries, unless one is
 // outstanding.
-func (c *Client) StartShardProbe(directory model.InodeID, isQuery bool) {
+func (c *Client) StartShardProbe(directory model.InodeID) {
 	shard := directory.Home()
 	probe := &shardProbe{startTime: clock.Now(), answered: make(chan struct{}), admitted: make(chan struct{})}
-	stored, isOutstanding := c.shardProbes.LoadOrStore(shard, probe)
-	if isQuery {
-		stored.(*shardProbe).hasQueryTimeout.Store(true)
-	}
+	_, isOutstanding := c.shardProbes.LoadOrStore(shard, probe)
 	if isOutstanding {
 		return
 	}
@@ -61,7 +55,7 @@ func (c *Client) AwaitShardProbe(directory model.InodeID, isQuery bool, timeout 
 	}
 	probe := stored.(*shardProbe)
 	done := probe.admitted
-	if isQuery && !probe.hasQueryTimeout.Load() {
+	if isQuery { // A shard that accepts no change can still answer many queries.
 		done = probe.answered
 	}
 	select {

@@ -10,7 +10,7 @@ import (
 
 // The kernel runs the changes of a directory one after another, and does not say how long a call has waited. So a
 // request that directly follows a timeout in its directory gets no timeout of its own while the host has no lease,
-// or its shard has not answered since, or lacks the contact with the bucket that the request needs.
+// or its shard has not answered since, or lacks the contact with the bucket that a change needs.
 
 const (
 	// queuedCallWindow is the time after a timeout in which a request counts as having waited for it.
@@ -30,7 +30,7 @@ func (s *server) runQueuedCall(parent uint64, location model.Location, isQuery b
 		err = operate()
 	}
 	if status.Is(err, status.Unavailable) {
-		s.remote.StartShardProbe(location.Directory, isQuery)
+		s.remote.StartShardProbe(location.Directory)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if directory := s.nodes[parent]; directory != nil {
