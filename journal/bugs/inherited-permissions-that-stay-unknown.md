@@ -10,3 +10,7 @@ Independent testers (models) found these. Each gives a file wider permissions th
 | A private version is permanently deleted before any gateway has read it, and its event is lost, is discarded in an unused directory, or follows the import | The bucket and the events so far then equal those of a key that never had the version |
 
 `test/permissions/known_bugs_test.go` shows all three.
+
+Seed 9080 of `TestRandomChangesKeepTheLastAcknowledgedPermissions`, one of 200 new ones, failed in 2 of 4 runs. `restore`
+gave an upload the permissions that its directory got directly after it, without a report. The guess, not confirmed, is
+that the upload and the marker have the same second. No fix was tried.

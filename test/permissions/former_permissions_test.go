@@ -24,6 +24,7 @@ func TestNewClusterKeepsUnreadObjectsOfAWidenedDirectoryPrivate(t *testing.T) {
 	f.StartProcess(0).RunScript("chmod 755 data")
 	f.PutObject("data/new", "public")
 	waitForMarkerMode(f, "data/", "755")
+	waitForLaterStoreTime(f, "data/new") // Otherwise the order of that upload and the next chmod is unknown.
 	f.DeleteNoncurrentVersions()
 	f.StartSuccessorCluster()
 	f.Hosts[0].RunScript("chmod 775 data") // The next marker passes the list on to a third cluster.
@@ -112,6 +113,7 @@ func startStuckMove(f *e2e.Fixture, t *testing.T, source string) {
 	f.RunTool("sync", f.Directory+"/"+source)
 	denyWrites(f, t, "vault/moved/doc")
 	f.Hosts[0].RunScript("mv " + source + " vault/moved")
+	f.WaitForObject("vault/moved/", "")
 }
 
 func readRootMode(f *e2e.Fixture) string {
