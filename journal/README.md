@@ -312,7 +312,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [rclone skipped an edited file, or called it corrupt](bugs/inherited-digests.md)
 - [A daemon's edit did not count as guarded by the lock that it had inherited](bugs/inherited-lock-of-a-daemon.md)
 - [`recover`, `restore` and a site move derived inherited permissions differently](bugs/inherited-permissions-derived-again.md)
-- [Open: inherited permissions that no gateway has recorded](bugs/inherited-permissions-that-stay-unknown.md)
+- [Open: inherited permissions that nothing records](bugs/inherited-permissions-that-stay-unknown.md)
 - [The edit of a tiered object was never exported](bugs/inherited-tier-name.md)
 - [A lock wait could not be interrupted during an outage](bugs/interrupt-during-outage.md)
 - [An interrupted flock released the exclusive lock of its description](bugs/interrupted-flock.md)
