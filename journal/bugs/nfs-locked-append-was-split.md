@@ -3,7 +3,6 @@
 - **Found by** `TestRandomProgramsOfSeveralHosts`, once in about 60 seeds.
 - **Symptom:** a reader without a lock got a ledger that ended within a record, at 28,672 bytes.
 - **Cause:** another process's `stat` flushed the file while a `write` was between two pages, and each committed append was published at once.
-- **Fix:** under an exclusive lock, an append that starts within a page and ends at the end of one waits for the next commit or the unlock.
-- **Rejected:** waiting for the unlock in every case. A program that holds its lock for good and appends whole pages would publish nothing.
-- **Open:** a call that starts at a page boundary or is flushed twice, and appenders without a lock, for which nothing may follow.
-- **Test:** `TestFirstPageOfALockedAppendIsNotPublishedAlone`.
+- **Failed attempt:** under an exclusive lock, an append that ended at the end of a page waited for the next commit or the unlock. A tester (a model) showed that every 64th record of 64 bytes then stayed unpublished without a bound, and that the logger's close could undo a rotation. That was worse, so it was undone.
+- **Open:** a short timeout on that wait is untried.
+- **Test:** `TestFirstPageOfALockedAppendIsNotPublishedAlone` expects the defect.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
 
 var logStepCount = flag.Int("log-steps", 15, "the steps of each program of TestAppendersAndALockedEditorLoseNoRecord")
@@ -232,7 +234,7 @@ func TestFirstPageOfALockedAppendIsNotPublishedAlone(t *testing.T) {
 	require.NoError(t, err)
 	firstPart := strings.Repeat("a", 4092)
 	require.NoError(t, file.WriteBytes(ctx, []byte(firstPart), 4))
-	f.requireContent("log", "old,")
+	devclustertest.ExpectViolation(t, "append that a flush has split", f.checkContent("log", "old,"))
 	require.NoError(t, file.WriteBytes(ctx, []byte("a,"), 4096))
 	f.requireContent("log", "old,"+firstPart+"a,")
 }

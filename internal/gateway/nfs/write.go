@@ -35,8 +35,6 @@ type draft struct {
 	isEdit, isRewrite bool
 	// firstOffset is the least offset of a WRITE, before its unchanged start was removed.
 	firstOffset uint64
-	// wasDeferred means that a commit has not published it because of mayEndWithinCall.
-	wasDeferred bool
 	// mayBeOverwrite means that this start is longer than that of an append.
 	mayBeOverwrite bool
 	// hasTruncation means that the draft removes bytes. isCommitted means that a commit has followed its last change.
@@ -60,14 +58,6 @@ type draft struct {
 
 func (d *draft) isPureAppend() bool {
 	return !d.isEdit && len(d.appended) == 1 && d.appended[0].Start == d.savedSize
-}
-
-// mayEndWithinCall reports whether the append of a lock holder can be the first pages of a write call, which another
-// process has flushed. Its next commit or its unlock publishes it in any case.
-func (v *view) mayEndWithinCall() bool {
-	d := &v.draft
-	return v.isAppending() && !d.wasDeferred && d.savedSize%minPageBytes != 0 && d.appended[0].End%minPageBytes == 0 &&
-		v.hasExclusiveLock()
 }
 
 func (v *view) hasUnmatchedResize() bool { return v.draft.hasUnmatchedResize && v.isTruncating() }
@@ -420,8 +410,6 @@ func (c *compound) commitView(v *view) error {
 	switch {
 	case v.isAppending() && c.client.mustAwaitTruncation(v):
 		d.isAwaitingTruncation = true
-	case v.mayEndWithinCall():
-		d.wasDeferred = true
 	case v.isAwaitingFlush() && v.file.GetStatus().HasWrites && v.file.GetStat().Revision == 0:
 		return c.publishOpenView(v) // A rename first saves what its caller has written.
 	case d.isMixed && v.file.GetStatus().HasWrites, d.isPureAppend():
