@@ -61,8 +61,8 @@ They now run with GOMAXPROCS 1, and 98 of 98 runs passed. Their assertions are u
 
 ## Second review
 
-Another reviewer (a model) that wrote none of the changes read the difference from 0d16a283, and the edits of the
-previous section. It ran no test and no upgrade.
+Another reviewer (a model) that wrote none of the changes read the difference from 0d16a283 to c4473b7f, and the
+edits of the previous section. It ran no test and no upgrade.
 
 ### Version gates
 
@@ -92,6 +92,9 @@ No gate is missing.
 | `test/permissions/kept_permissions_test.go` | The feed is stalled in the used directory, so the order in which a gateway reads the first version is no longer run. | Partly: unknown permissions are the narrowest. No test here asserts that result. |
 | `membership/retry_budget_test.go` | GOMAXPROCS 1 allows fewer interleavings. | No |
 | `test/fuse/mapped_pages_test.go` | The test that only logged a stale mapping is gone, so that suspected bug has no test. | No |
+| `test/nfs/loggers_test.go` | `TestFirstPageOfALockedAppendIsNotPublishedAlone` became an expected failure when its fix was undone. | No: the bug is open again. |
+| `test/fuse/timeouts_test.go` | The test without the bucket makes 10 calls of each kind instead of 60, and counts requests instead of relying on the script's timeout. Timeouts of lookups add up again, as an expected failure. | No |
+| `test/permissions/former_permissions_test.go` | An upload precedes the next `chmod` by a second, and a move has its marker before the wider `chmod`. The other orders are no longer run there. | The first: that order is unknown. The second: no. |
 
 ### Other changed files
 
@@ -102,8 +105,8 @@ No gate is missing.
 | `bench/claims/{actions,expectations,final,visibility}.go` | Stricter: a failed action excuses only its own names and one copy. |
 | `admin/drafts_test.go`, `test/nfs/scripts_test.go`, `test/permissions/pending_permissions_test.go` | New expectations, all prescribed: a waiting `chown` is shown and exported, and an edit that loses gets `EIO`. |
 | `namespace/replacement_test.go`, `test/deployment/copied_gateway_test.go`, `test/fuse/{mounts_of_two_users,timeouts}_test.go`, `test/known/{cluster,kernel_cache,opens}_test.go`, `test/nfs/known_issues_test.go`, `test/permissions/known_bugs_test.go`, `test/sync/{late_events,export_scheduling}_test.go` | Expected failures became tests of the fixes, or narrower expected failures. |
-| `test/known/mappings_test.go`, `test/permissions/cached_permissions_test.go`, `e2e/status.go`, `recovery/partial_outage_test.go`, `engine/target_check_test.go` | Stricter. |
-| `test/differential` | The model decides one more case, and rejects only a case of the new programs with lasting mappings. |
+| `test/known/mappings_test.go`, `test/permissions/cached_permissions_test.go`, `e2e/status.go`, `recovery/partial_outage_test.go`, `engine/target_check_test.go`, `verify/faults`, `test/contract/own_truncations_test.go` | Stricter. |
+| `test/differential` | The model decides more cases. It newly rejects a case of the programs with lasting mappings, and an inherited read after any later lock. |
 | `buckettest/seaweedfs.go` | The model hides `.uploads` from one more listing. The reviewer did not compare it with the real store. |
 | `test/sync/deletes_and_renames_test.go`, `test/fuse/mount_point_test.go`, `bucket/{hedge,read_limit}_test.go`, `health/feed_lag_test.go`, `test/formats`, the remaining fixtures | Equal. |
 | `test/fuse/round_trips_test.go` | Only the change that the first review lists. |
