@@ -76,7 +76,7 @@ No gate is missing.
 - The adoption of a former cluster's save and the restored overwrite id of an NFS host use commands of version 4, whose
   effects are unchanged.
 - One change has no gate: an empty name has no former file. Its [entry](../bugs/empty-name-read-a-forwarding-record.md)
-  says that no gateway proposes such a command, which the reviewer did not trace.
+  says that no gateway proposes such a command, and `checkLocation` does refuse that name.
 
 ### Weaker checks
 
