@@ -377,6 +377,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A file name took over a directory on MinIO](bugs/marker-alias.md)
 - [The export of a marker dropped the permissions of an object client's marker](bugs/marker-below-an-export.md)
 - [A moved directory left its former marker in the bucket](bugs/marker-beside-restored-body.md)
+- [A directory and its marker differ after racing renames](bugs/marker-during-renames.md)
 - [A moved private directory was restored as a public one](bugs/marker-of-moved-directory.md)
 - [On MinIO, a plain PUT of a private directory's marker made `recover` open it](bugs/marker-overwritten-in-place.md)
 - [One marker PUT scanned a whole directory in one command](bugs/marker-scanned-a-directory-in-one-command.md)
@@ -684,6 +685,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [The unlink of an unreadable object never reached the bucket](bugs/unreadable-object-delete.md)
 - [Permissions that only the cluster has](bugs/unstored-permissions.md)
 - [A mount that is not root published the half of another user's killed writer](bugs/untraceable-killed-writer.md)
+- [Reports that nobody has traced (open)](bugs/untraced-reports.md)
 - [Objects with legal headers could not be exported](bugs/unusual-headers.md)
 - [Objects from before versioning were misread on SeaweedFS](bugs/unversioned-objects-on-seaweedfs.md)
 - [A restart before the finalization dropped the waiting `chown` of an NFS file](bugs/upgrade-dropped-a-waiting-chown.md)

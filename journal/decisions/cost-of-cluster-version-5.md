@@ -19,3 +19,19 @@ Three alternating runs of `bench claims --hosts 400 --sparse --load 0.3 --durati
 
 The second pair had a quiet machine, and is the fair one: equal CPU and tails. The lower tails of the other two follow the hypervisor, not the code.
 The cost is the HEAD of each new name: 3 ms for a create and 6 ms for a replace with a local store, and one store latency each with Amazon S3. No work went into 0.5x, which [the disk](disk-queue.md) bounds.
+
+## After the later fixes
+
+The same runs again, with 70ca8437. None had a violation or a failed operation, and all six were within the limits.
+
+| | c57fb860 | 70ca8437 |
+|---|---|---|
+| Most cores that the hypervisor took in one second | 3.0, 0.1, 0.1 | 0.1, 0.1, 0.1 |
+| `stat` p99, ms | 8.1, 4.8, 4.3 | 5.1, 4.8, 5.5 |
+| Cached read p99, ms | 8.7, 5.6, 5.0 | 6.2, 5.8, 6.7 |
+| Save p99, ms | 14, 15, 9.3 | 10, 9.8, 11 |
+| Gateways, µs for each operation | 318, 291, 301 | 314, 299, 313 |
+| Mounts | 239, 222, 215 | 250, 242, 255 |
+| Dollars a day | 1,038, 1,043, 1,038 | 1,074, 1,071, 1,072 |
+
+The mounts now need 5 to 19% more CPU than c57fb860, which d6f80e6d did not. No profile says which fix costs that.
