@@ -412,6 +412,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [An NFS listing ended early after a takeover](bugs/nfs-listing-ended-early.md)
 - [A live NFS host stalled or lost its locks](bugs/nfs-live-host-stalled.md)
 - [The first page of a locked NFS append became a revision](bugs/nfs-locked-append-was-split.md)
+- [After a read, an NFS host did not flush a new writer's page](bugs/nfs-lookup-missed-a-new-writer.md)
 - [An NFS reopen missed its own truncation](bugs/nfs-open-beside-a-late-close.md)
 - [NFS opens of `/dev/stderr`, bind mounts and FIFOs failed](bugs/nfs-opens-without-a-name.md)
 - [The end of an NFS overwrite was appended to another host's rewrite](bugs/nfs-overwrite-passed-for-an-append.md)

@@ -2,6 +2,8 @@ package nfs
 
 import (
 	"bytes"
+	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -216,4 +218,59 @@ func TestLastAttemptOfAStalledOpenSucceedsBesideAWriter(t *testing.T) {
 		_, err = client.OpenFile(ctx, cached, byHandle)
 	}
 	devclustertest.ExpectViolation(t, "stalled open", err)
+}
+
+// findViolation returns the first error of checkFile, which gets the name of a new file with content at each attempt.
+// It serves bugs that show only within 1 s of a refused OPEN, which an attempt on a busy guest can exceed.
+func (f *fixture) findViolation(content string, checkFile func(name string) error) (violation error) {
+	const maxAttemptCount = 50
+	for index := 0; violation == nil && index < maxAttemptCount; index++ {
+		name := fmt.Sprintf("file%d", index)
+		f.writeFile(name, content)
+		violation = checkFile(name)
+	}
+	return violation
+}
+
+func TestTwoRewritesOfAnEmptyFileAfterAReadDoNotMix(t *testing.T) {
+	f := newFixture(t)
+	h := f.mountHost(0)
+	violation := f.findViolation("", func(name string) error {
+		h.runSource(fmt.Sprintf(`
+		name = %q
+		read_file(name)
+		first = os.open(name, os.O_RDWR | os.O_TRUNC)
+		os.write(first, b"first,")
+		write_file(name, "second,")
+		get_errno(os.fsync, first), get_errno(os.close, first)`, name))
+		if f.checkContent(name, "first,") == nil {
+			return nil
+		}
+		return f.checkContent(name, "second,")
+	})
+	devclustertest.ExpectViolation(t, "two rewrites after a read", violation)
+}
+
+// cp and logrotate call stat before they copy, which flushes the logger's page if the lookup returns its handle.
+func TestCopyAndTruncationAfterAReadKeepAnUnsyncedLine(t *testing.T) {
+	f := newFixture(t)
+	h := f.mountHost(1)
+	violation := f.findViolation("old,", func(name string) error {
+		copied := h.runSource(defineOpens + fmt.Sprintf(`
+		name = %q
+		read_file(name)
+		log = open_log(name)
+		os.write(log, b"before,")
+		os.stat(name)
+		print(read_file(name))
+		truncator = os.open(name, os.O_WRONLY | os.O_CREAT)
+		os.ftruncate(truncator, 0)
+		os.close(truncator)
+		write_synced(log, b"after,")
+		os.close(log)`, name))
+		remaining, err := os.ReadFile(f.getPath(name))
+		require.NoError(t, err)
+		return compareContent("old,before,after,", append([]byte(copied), remaining...), nil)
+	})
+	devclustertest.ExpectViolation(t, "copy and truncation after a read", violation)
 }
