@@ -221,7 +221,7 @@ func TestLastAttemptOfAStalledOpenSucceedsBesideAWriter(t *testing.T) {
 }
 
 // findViolation returns the first error of checkFile, which gets the name of a new file with content at each attempt.
-// It serves bugs that show only within 1 s of a refused OPEN, which an attempt on a busy guest can exceed.
+// It serves a bug that shows only within 1 s of a refused OPEN, which an attempt on a busy guest can exceed.
 func (f *fixture) findViolation(content string, checkFile func(name string) error) (violation error) {
 	const maxAttemptCount = 50
 	for index := 0; violation == nil && index < maxAttemptCount; index++ {
@@ -230,25 +230,6 @@ func (f *fixture) findViolation(content string, checkFile func(name string) erro
 		violation = checkFile(name)
 	}
 	return violation
-}
-
-func TestTwoRewritesOfAnEmptyFileAfterAReadDoNotMix(t *testing.T) {
-	f := newFixture(t)
-	h := f.mountHost(0)
-	violation := f.findViolation("", func(name string) error {
-		h.runSource(fmt.Sprintf(`
-		name = %q
-		read_file(name)
-		first = os.open(name, os.O_RDWR | os.O_TRUNC)
-		os.write(first, b"first,")
-		write_file(name, "second,")
-		get_errno(os.fsync, first), get_errno(os.close, first)`, name))
-		if f.checkContent(name, "first,") == nil {
-			return nil
-		}
-		return f.checkContent(name, "second,")
-	})
-	devclustertest.ExpectViolation(t, "two rewrites after a read", violation)
 }
 
 // cp and logrotate call stat before they copy, which flushes the logger's page if the lookup returns its handle.

@@ -154,3 +154,30 @@ func TestLoggerContinuesDuringTheUnlockedEditOfAnotherUser(t *testing.T) {
 	editor.runSource(`os.close(editor)`)
 	f.requireContent("log", "Nld,a,b,")
 }
+
+// The first write is still cached when the second rewrite is published, unless a lookup has flushed it.
+func TestTwoRewritesOfAnEmptyFileAfterAReadDoNotMix(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("state", "")
+	syncError := f.mountHost(0).runSource(`
+		read_file("state")
+		first = os.open("state", os.O_RDWR | os.O_TRUNC)
+		os.write(first, b"first,")
+		write_file("state", "second,")
+		print(get_errno(os.fsync, first))
+		get_errno(os.close, first)`)
+	f.requireContent("state", "second,")
+	if syncError == "EIO" {
+		f.waitForConflictCopy("first,")
+	}
+}
+
+func TestReadWriteLoggerWithCreateFollowsARewriteOfItsEmptyLog(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("log", "")
+	f.mountHost(1).runSource(defineOpens + `
+		log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+		write_file("log", "header,")
+		write_synced(log, b"a,")`)
+	f.requireContent("log", "header,a,")
+}

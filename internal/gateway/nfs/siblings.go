@@ -127,7 +127,10 @@ func (c *compound) saveView(v *view) error {
 	}
 	size, hasTruncation := v.file.GetStat().Size, d.hasTruncation
 	for _, other := range siblings {
-		if !hasTruncation || other.canAppendAfterTruncation(size) {
+		// The O_TRUNC of an empty file removes no bytes, and leaves no trace in an open without O_CREAT. So v must have
+		// had O_CREAT to be a proven rewrite, and the append of other can be a second rewrite only without it.
+		mayBeSecondRewrite := d.isOpenRewrite && !v.usage.lacksCreate && other.usage.lacksCreate
+		if !hasTruncation && !mayBeSecondRewrite || other.canAppendAfterTruncation(size) {
 			c.client.beginMerging(other)
 		}
 	}
