@@ -28,5 +28,16 @@ An independent tester (a model) found both cases. They need one process and no f
   A comparison with a local disk found that, in 3,000 random programs of one process with up to 9 opens, resizes, appends and writes.
 - It also found an older fault: the truncation was dropped if it had removed only a hole, so the appended bytes followed zeros.
 - **Open:** until that descriptor is saved, the newest revision has the old bytes before the appended ones, and a resize or a write through a further descriptor refers to those.
-  Of 8,000 further programs, 5 ended with an appended byte in neither the file nor a conflict copy, against 19 with the previous release. Retained copies were not inspected.
+  Of 8,000 further programs, 5 ended with an appended byte in neither the file nor a conflict copy, against 19 with the unreleased build 0d16a283. Retained copies were not inspected.
   To publish the truncation with the first append would end that, and has not been tried (`TestKnownBugSecondDescriptorResizesTheContentBeforeAnUnsavedTruncation`).
+
+## A later `O_TRUNC` did not remove an extension by name
+
+- **Symptom:** one process opened with `O_TRUNC`, extended the file with `truncate(2)`, opened it with `O_TRUNC` again and wrote 8 bytes through the first descriptor. The file had 9,000. An independent tester (a model) found this regression of the first fix.
+- **Cause:** that fix gives the first handle the new size, and no later truncation through another handle took it back.
+- **Fix:** while that size is the last change of a handle without writes, a truncation by its opener shortens the extension.
+- **Not changed:** an extension by `ftruncate` through the first descriptor still outlasts the second open, as in the previous release.
+- **Test:** `TestLaterTruncationRemovesAnExtensionByName`.
+- **Open,** from the same tester, and neither reproduced nor attempted. Build 0d16a283 showed neither:
+  - An open with `O_TRUNC`, an append by name, a write through an `O_RDWR` open and `truncate(2)` to 0 leave a needless conflict copy.
+  - `truncate(2)` failed with `EIO` after a longer sequence of that kind.

@@ -69,6 +69,28 @@ os.close(truncator)`)
 	f.WaitForTree(e2e.Tree{"log": "record"})
 }
 
+func TestLaterTruncationRemovesAnExtensionByName(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
+def check_truncation(name, first_flags, second_flags, size=None):
+    write_file(local + name, b"old")
+    first = os.open(local + name, os.O_WRONLY | os.O_TRUNC | first_flags)
+    os.truncate(local + name, 9000)
+    require_equal(os.fstat(first).st_size, 9000)
+    second = os.open(local + name, os.O_WRONLY | second_flags)
+    if size is not None:
+        os.ftruncate(second, size)
+    os.write(first, b"new")
+    os.close(first)
+    os.close(second)
+
+check_truncation("rewritten", 0, os.O_TRUNC)
+check_truncation("appended", os.O_APPEND, os.O_TRUNC)
+check_truncation("emptied", 0, 0, 0)
+check_truncation("shortened", 0, 0, 5)`)
+	f.WaitForTree(e2e.Tree{"rewritten": "new", "appended": "new", "emptied": "new", "shortened": "new\x00\x00"})
+}
+
 func TestKnownBugSecondDescriptorResizesTheContentBeforeAnUnsavedTruncation(t *testing.T) {
 	devclustertest.ExpectViolation(t, "resize beside a followed truncation", e2e.UseSharedCluster(t).FindViolation("n", `
 write_file(local + "log", b"old")

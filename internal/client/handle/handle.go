@@ -239,6 +239,18 @@ func (h *Handle) RepeatResize(size uint64, modifyTime int64) {
 	h.advances.Replacements++
 }
 
+// LimitExtension shortens an unsaved extension without writes to size, and reports whether it did. It removes no
+// retained byte.
+func (h *Handle) LimitExtension(size uint64) bool {
+	size = max(size, h.retained)
+	if h.state != Dirty || !h.IsBare() || h.size <= size {
+		return false
+	}
+	h.size, h.isStaged = size, false
+	h.advances.Replacements++
+	return true
+}
+
 // BeginRewrite is the truncation of an open with O_TRUNC. h must not be Saving.
 func (h *Handle) BeginRewrite(modifyTime int64) {
 	h.Resize(0, modifyTime)

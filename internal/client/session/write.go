@@ -109,6 +109,8 @@ type writeState struct {
 	gaps []span
 	// laterSize is the least size to which another handle has set the file since the last change.
 	laterSize uint64
+	// hasRepeatedSize means that the last change is that of RepeatSize.
+	hasRepeatedSize bool
 	// unprivilegedWriter, if not 0, makes saves clear setuid and setgid.
 	unprivilegedWriter model.User
 }
@@ -181,6 +183,7 @@ func (f *File) RepeatSize(caller Caller, size uint64) (err error) {
 		changeErr := h.change(caller, span{offset: size}, func() error {
 			h.checkUnreadBytes(size, math.MaxUint64)
 			h.resize(0, size, h.RepeatResize)
+			h.writing.hasRepeatedSize = true
 			return nil
 		})
 		if !errors.Is(changeErr, errClosed) {
@@ -254,7 +257,8 @@ func (h *openHandle) truncateAtOpen(ctx context.Context, caller Caller) error {
 	return nil
 }
 
-// resize calls apply. If truncator is not 0, the writes beyond size through its other handles are obsolete.
+// resize calls apply. If truncator is not 0, the writes beyond size through its other handles are obsolete, and so are
+// the extensions that RepeatSize has given them.
 func (h *openHandle) resize(truncator ActorID, size uint64, apply func(size uint64, modifyTime int64)) {
 	if !h.IsNeverSaved() {
 		h.freezePreviews()
@@ -270,6 +274,10 @@ func (h *openHandle) resize(truncator ActorID, size uint64, apply func(size uint
 		other.writing.laterSize = min(other.writing.laterSize, size)
 		if other.opener == truncator || h.session.config.KeepsViews {
 			other.MarkTruncatedAway(h.Handle, size)
+		}
+		if other.opener == truncator && other.writing.hasRepeatedSize && other.LimitExtension(size) {
+			other.notifyChange()
+			other.finishChange()
 		}
 	}
 }
@@ -397,7 +405,7 @@ func (h *openHandle) recordAuthor(caller Caller) {
 		a.writers = nil
 	}
 	a.lastSequence, a.informedTask, h.writing.laterSize = s.nextSequence(), 0, math.MaxUint64
-	a.releasedGuards = nil
+	a.releasedGuards, h.writing.hasRepeatedSize = nil, false
 	var recordLockFile model.InodeID
 	if held := s.findNewestGrant(caller.Task); held != nil {
 		if held.isRecordLock {
