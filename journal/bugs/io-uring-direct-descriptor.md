@@ -26,3 +26,12 @@
 - **Impossible:** to publish before the close returns, since no request says which write is the last. For one round trip other hosts open the previous revision.
 - **Not done:** a create or a resize that no write follows is not staged.
 - **Tests:** `TestWritesOfClosedDirectDescriptorsSurviveTheCrashOfTheirHost`, `TestRingWritesBesideADescriptorMakeOneSave`, `TestKnownBugCloseOfDirectDescriptorReturnsBeforeItsSave`.
+
+## The search was slow in a process with many descriptors
+
+- **Symptom:** an independent tester (a model) measured 180 ms for a create, one ring write and a close beside 10,000 descriptors, against 5 ms before that fix.
+- **Rejected,** without a measurement: a fixed bound. Each write of a large file would then cost such a process a commit.
+- **Fix:** a search inspects 64 descriptors for each write so far, and is repeated when the count of writes has doubled. Until it succeeds, the writes are staged.
+  The tester's script took 392 ms for each file before and 9 ms after, in one run each on a loaded machine.
+- **Cost:** after each open or FLUSH, a descriptor with n others before it has up to n / 32 writes staged.
+- **Test:** `TestSearchOfManyDescriptorsIsBoundedByTheRingWriteCount`.

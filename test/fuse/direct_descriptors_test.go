@@ -2,6 +2,7 @@ package fuse
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,23 @@ os.close(descriptor)`))
 		return err
 	})
 	require.EqualValues(t, 1, counts["mount.save"])
+}
+
+func TestSearchOfManyDescriptorsIsBoundedByTheRingWriteCount(t *testing.T) {
+	skipWithoutRings(t)
+	f := e2e.StartMinimalCluster(t, e2e.LongLease...)
+	f.Hosts[0].MustWriteFile("doc", "old")
+	counts := countRequests(f, func() error {
+		_, err := f.Hosts[0].TryScript(e2e.FormatPython(ringDefinitions + `
+other_descriptors = [os.open("/dev/null", os.O_RDONLY) for _ in range(300)]
+ring, descriptor = Ring(), os.open("doc", os.O_WRONLY)
+for offset in range(40):
+    assert ring.write_bytes(descriptor, b"x", offset) == 1
+os.close(descriptor)`))
+		return err
+	})
+	require.EqualValues(t, 7+1, counts["mount.save"], "expected 7 staged writes before the search of 512, and the close")
+	f.Hosts[0].RequireContent("doc", strings.Repeat("x", 40))
 }
 
 func TestLargeAppendThroughADirectDescriptorIsNotSplit(t *testing.T) {

@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -32,9 +33,12 @@ func (t Thread) IsRingWorker() bool {
 }
 
 // HasWritableDescriptors reports whether t is known to have count descriptors that have inode open for writing.
-func (t Thread) HasWritableDescriptors(inode uint64, count int) bool {
-	for found := range t.readDescriptors() {
-		if (found.inode == inode || found.inode == unknownInode) && found.flags&(unix.O_WRONLY|unix.O_RDWR) != 0 {
+// It inspects only the first searchLimit descriptors.
+func (t Thread) HasWritableDescriptors(inode uint64, count, searchLimit int) bool {
+	for _, name := range listNames(t.getPath("fdinfo"), searchLimit) {
+		number, _ := strconv.Atoi(name)
+		found, isOpen := t.readDescriptor(number)
+		if isOpen && (found.inode == inode || found.inode == unknownInode) && found.flags&(unix.O_WRONLY|unix.O_RDWR) != 0 {
 			count--
 		}
 		if count <= 0 {

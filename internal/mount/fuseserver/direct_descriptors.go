@@ -10,11 +10,16 @@ import (
 // An io_uring can keep a file open without a descriptor. Its close then sends no FLUSH, and does not wait for the
 // RELEASE that saves the file. So each write through such a file is durable before its reply.
 
+// searchedDescriptorsPerWrite bounds a search, so that it costs about as much as the staged writes so far.
+const searchedDescriptorsPerWrite = 64
+
 // descriptorCheck is the result of an inspection of process, which began at a description.flushCount.
 type descriptorCheck struct {
 	process       session.ActorID
 	flushCount    uint64
 	hasDescriptor bool
+	// writeCount counts the writes until hasDescriptor is set. The search is repeated at each power of 2.
+	writeCount int
 }
 
 // mayLackFlush follows a write of writer through opened. It reports whether no FLUSH may come that saves it.
@@ -25,15 +30,24 @@ func (s *server) mayLackFlush(header *fuse.InHeader, opened *description, writer
 	}
 	check, flushCount := opened.descriptorCheck.Load(), opened.flushCount.Load()
 	if check == nil || check.process != writer.Actor || check.flushCount != flushCount {
-		check = &descriptorCheck{writer.Actor, flushCount, s.hasDescriptor(thread, opened, writer.Actor)}
-		opened.descriptorCheck.Store(check)
+		check = &descriptorCheck{process: writer.Actor, flushCount: flushCount}
 	}
-	return !check.hasDescriptor
+	if check.hasDescriptor {
+		return false
+	}
+	next := *check
+	next.writeCount++
+	if next.writeCount&check.writeCount == 0 {
+		next.hasDescriptor = s.hasDescriptor(thread, opened, writer.Actor, next.writeCount*searchedDescriptorsPerWrite)
+	}
+	opened.descriptorCheck.Store(&next)
+	return !next.hasDescriptor
 }
 
 // hasDescriptor reports whether process, to which thread belongs, has a descriptor of opened. /proc names only the file
-// of a descriptor, so the process must have one for each of its other writable opens too.
-func (s *server) hasDescriptor(thread caller.Thread, opened *description, process session.ActorID) bool {
+// of a descriptor, so the process must have one for each of its other writable opens too, among its first
+// limit descriptors.
+func (s *server) hasDescriptor(thread caller.Thread, opened *description, process session.ActorID, limit int) bool {
 	openCount := 1
 	s.mutex.Lock()
 	for _, sibling := range opened.node.siblings.open {
@@ -44,5 +58,5 @@ func (s *server) hasDescriptor(thread caller.Thread, opened *description, proces
 		}
 	}
 	s.mutex.Unlock()
-	return thread.HasWritableDescriptors(opened.node.number, openCount)
+	return thread.HasWritableDescriptors(opened.node.number, openCount, limit)
 }
