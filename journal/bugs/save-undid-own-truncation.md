@@ -38,6 +38,13 @@ An independent tester (a model) found both cases. They need one process and no f
 - **Fix:** while that size is the last change of a handle without writes, a truncation by its opener shortens the extension.
 - **Not changed:** an extension by `ftruncate` through the first descriptor still outlasts the second open, as in the previous release.
 - **Test:** `TestLaterTruncationRemovesAnExtensionByName`.
-- **Open,** from the same tester, and neither reproduced nor attempted. Build 0d16a283 showed neither:
-  - An open with `O_TRUNC`, an append by name, a write through an `O_RDWR` open and `truncate(2)` to 0 leave a needless conflict copy.
-  - `truncate(2)` failed with `EIO` after a longer sequence of that kind.
+- **Open, and caused by this fix:** after two extensions by name with a second `O_TRUNC` and an append between them, `ftruncate` through the first descriptor ends in a conflict copy, and the file keeps its size.
+  Of 1,024 random programs, that one alone matched a local disk before these two fixes and not after (`TestKnownBugResizeAfterTwoExtensionsByNameBecomesAConflictCopy`).
+
+## `truncate` by name saved a handle that had already lost
+
+- **Symptom:** after an open with `O_TRUNC`, an append by name and a write through an `O_RDWR` open, `truncate(2)` left a needless conflict copy or failed with `EIO`. The same tester found it.
+- **Cause:** the call published the handle that had followed the append, although it had not followed the later write.
+- **Fix:** it publishes only a handle that is based on the newest revision.
+- **Open:** with a size that keeps the appended bytes, the call succeeds, but that handle still ends in a conflict copy, and the file keeps the bytes from before the truncation.
+- **Test:** `TestTruncationByNameDoesNotConflictWithItsOwnEarlierSaves`.

@@ -104,3 +104,33 @@ os.close(other)
 os.close(truncator)
 print(read_file(local + "log").decode())`))
 }
+
+func TestTruncationByNameDoesNotConflictWithItsOwnEarlierSaves(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
+write_file(local + "log", b"old")
+truncator = os.open(local + "log", os.O_WRONLY | os.O_TRUNC)
+write_file(local + "log", b"record", os.O_APPEND)
+editor = os.open(local + "log", os.O_RDWR)
+os.write(editor, b"new")
+os.close(editor)
+os.truncate(local + "log", 0)
+os.close(truncator)
+require_equal(os.listdir(local), ["log"])`)
+	f.WaitForTree(e2e.Tree{"log": ""})
+}
+
+func TestKnownBugResizeAfterTwoExtensionsByNameBecomesAConflictCopy(t *testing.T) {
+	devclustertest.ExpectViolation(t, "resize after two extensions by name", e2e.UseSharedCluster(t).FindViolation("3", `
+write_file(local + "log", b"old")
+first = os.open(local + "log", os.O_WRONLY | os.O_APPEND)
+os.ftruncate(first, 0)
+os.truncate(local + "log", 9000)
+second = os.open(local + "log", os.O_WRONLY | os.O_TRUNC)
+write_file(local + "log", b"record", os.O_APPEND)
+os.truncate(local + "log", 9000)
+os.ftruncate(first, 3)
+os.close(first)
+os.close(second)
+print(len(read_file(local + "log")))`))
+}

@@ -157,7 +157,10 @@ func (f *File) SetSize(caller Caller, size uint64) error {
 func (s *Session) SaveFollowedTruncation(caller Caller, id model.InodeID) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isDue := func(h *openHandle) bool { return h.opener == caller.Actor && h.hasChanges() && h.HasOnlySavedWrites() }
+	isDue := func(h *openHandle) bool {
+		isCurrent := h.Base().Stat.Revision >= h.inode.newest.Revision // Otherwise its save would be a conflict copy.
+		return h.opener == caller.Actor && h.hasChanges() && h.HasOnlySavedWrites() && isCurrent
+	}
 	due := cmp.Or(s.inodes[id], &inode{}).listWriters(isDue)
 	if len(due) == 0 {
 		return nil
