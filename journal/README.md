@@ -322,6 +322,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Writes through io_uring overwrote each other](bugs/io-uring-position.md)
 - [The kernel kept a file's old size after a lock](bugs/kernel-size-after-lock.md)
 - [An open left the size or the time of another revision in the kernel](bugs/kernel-size-after-open.md)
+- [A gateway that was killed just after its start on a full disk had no ballast file](bugs/kill-before-the-ballast-returned.md)
 - [A kill before the first write of `cmd > file` left the file empty](bugs/kill-before-the-first-write.md)
 - [A kill before the watchdog listens](bugs/kill-before-the-watchdog-listens.md)
 - [A killed mount kept its callers waiting until umount -f](bugs/killed-during-notification.md)

@@ -295,13 +295,15 @@ func checkSharedOpenAfterEdit(f *fixture) {
 func checkCloseDuringSiblingSave(f *fixture) {
 	local := f.addHostWith(func(config *Config) { config.Strict = true })
 	forAppending := OpenOptions{Write: true, Append: true}
-	local.saveFile("log", "")
-	syncer, expected := local.open(parent, "log", forAppending), ""
+	name := "log"
 	f.waitUntil(func() (wasClosedDuringSave bool) {
-		sibling, result := local.open(stranger, "log", forAppending), make(chan error, 1)
+		name += "+" // Only the write to an empty file is one that the sync publishes.
+		local.saveFile(name, "")
+		syncer := local.open(parent, name, forAppending)
+		defer syncer.Close()
+		sibling, result := local.open(stranger, name, forAppending), make(chan error, 1)
 		defer sibling.Close()
-		local.write(stranger, sibling, uint64(len(expected)), "x")
-		expected += "x"
+		local.write(stranger, sibling, 0, "x")
 		go func() { result <- syncer.Sync(parent) }()
 		for !wasClosedDuringSave && len(result) == 0 {
 			runtime.Gosched()
@@ -315,7 +317,7 @@ func checkCloseDuringSiblingSave(f *fixture) {
 		require.NoError(f.t, <-result)
 		return wasClosedDuringSave
 	})
-	assert.Equal(f.t, expected, f.addHost().readFile("log"))
+	assert.Equal(f.t, "x", f.addHost().readFile(name))
 }
 
 func checkSharedLink(f *fixture) {

@@ -283,6 +283,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.lastPollTime.Store(int64(clock.Now()))
 	n.Mux().SetClockCheck(n.runtime.ConfirmLeases)
+	n.fs.ReclaimBallast()
 	close(n.opened)
 
 	// The node keeps serving during the hand-off, so its tasks outlive ctx.

@@ -29,13 +29,17 @@ func (f *FS) releaseBallast() {
 	}
 }
 
-// MaintainBallast allocates the ballast file. On a full disk it first takes back what the start has not used, before
-// the log does, and the rest as soon as the disk has space for it. It returns then, or when ctx ends.
-func (f *FS) MaintainBallast(ctx context.Context) {
+// ReclaimBallast takes back what the start has not used. It must precede the node's first answer, so that neither the
+// log nor a crash leaves a node that has served without a ballast file.
+func (f *FS) ReclaimBallast() {
 	if usage, err := f.GetDiskUsage(f.directory); err == nil && usage.AvailBytes > spareStartBytes {
-		// The next call reports a lasting error.
+		// MaintainBallast reports a lasting error.
 		_ = f.allocateBallast(min(int64(usage.AvailBytes-spareStartBytes), ballastBytes))
 	}
+}
+
+// MaintainBallast allocates the whole ballast file once the disk has space for it. It returns then, or when ctx ends.
+func (f *FS) MaintainBallast(ctx context.Context) {
 	for CheckReserve(f, f.directory, ballastBytes) != nil {
 		if clock.Sleep(ctx, ballastInterval) != nil {
 			return
