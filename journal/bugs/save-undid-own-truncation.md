@@ -48,3 +48,8 @@ An independent tester (a model) found both cases. They need one process and no f
 - **Fix:** it publishes only a handle that is based on the newest revision.
 - **Open:** with a size that keeps the appended bytes, the call succeeds, but that handle still ends in a conflict copy, and the file keeps the bytes from before the truncation.
 - **Test:** `TestTruncationByNameDoesNotConflictWithItsOwnEarlierSaves`.
+
+## The model of a handle
+
+`TestHandlesFollowTheModel` failed in some runs after these changes, because `CanAdvanceTo` let any own save advance a handle with followed writes. Only `FollowSave` checks that they are kept, and only it now may. No other caller used that cause.
+The model also required that no handle with writes follows a save. It now requires that of unsaved writes, as the rule says. Nobody else has reviewed that change. 640,000 sequences then passed.

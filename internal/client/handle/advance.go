@@ -36,6 +36,8 @@ type Advance struct {
 	HoldsLock bool
 	// LockFiles lists the locked files for ByOtherLock.
 	LockFiles []model.InodeID
+	// isFollowing means that FollowSave checks that the writes of earlier saves are kept.
+	isFollowing bool
 }
 
 // CanAdvanceTo reports whether the rules let h move to newer, a revision of its file. The caller must also check that
@@ -58,7 +60,7 @@ func (h *Handle) CanAdvanceTo(newer *model.Stat, advance Advance) bool {
 	case ByAppend:
 		return h.hasBaseContent() && !h.isInexact && h.preview == nil && newer.AppendBase <= base
 	case ByOwnSave, ByOwnAppend:
-		return h.isWritable && (!h.HasWrites() || h.hasOnlySavedWrites || h.isTruncatedAway)
+		return h.isWritable && (!h.HasWrites() || h.hasOnlySavedWrites && advance.isFollowing || h.isTruncatedAway)
 	case ByOtherLock:
 		isGuard := func(file model.InodeID) bool { return h.isGuardedBy(file, newer) }
 		if !slices.ContainsFunc(advance.LockFiles, isGuard) {
@@ -153,7 +155,7 @@ type Following struct {
 
 // FollowSave is AdvanceTo the revision that saved describes, with ByOwnSave or ByOwnAppend.
 func (h *Handle) FollowSave(saved *Saved, following Following) bool {
-	advance, newer := Advance{Cause: ByOwnSave, HoldsLock: following.HoldsLock}, &saved.Snapshot
+	advance, newer := Advance{Cause: ByOwnSave, HoldsLock: following.HoldsLock, isFollowing: true}, &saved.Snapshot
 	if saved.appended.end > 0 {
 		advance.Cause = ByOwnAppend
 	}

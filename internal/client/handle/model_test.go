@@ -441,8 +441,8 @@ func (m *machine) FinishSave(t *rapid.T) {
 		if other != h && saved.IsExact && rapid.Bool().Draw(t, "follows") {
 			m.freezePreviews(other)
 			following := Following{IsLater: rapid.Bool().Draw(t, "isLater"), LaterSize: other.Size()}
-			hadWrites := other.HasWrites()
-			require.False(t, other.FollowSave(saved, following) && hadWrites)
+			hadUnsavedWrites := other.HasWrites() && !other.HasOnlySavedWrites()
+			require.False(t, other.FollowSave(saved, following) && hadUnsavedWrites)
 		}
 	}
 	m.check(t, "advance")
