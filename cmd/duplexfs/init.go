@@ -34,7 +34,7 @@ func init() {
 	command.Flags().IntVar(&shardCount, "shards", bootstrap.DefaultShardCount,
 		"shard count, fixed for the life of the cluster; at least twice the most gateways that you expect")
 	command.Flags().IntVar(&replicaCount, "replicas", shard.DefaultReplicaCount,
-		"replicas of each shard, given enough gateways")
+		"replicas of each shard, given enough gateways; the default rises with 7 gateways or 7 zones")
 	command.Flags().StringVar(&site.AuthorityDirectory, "authority", "",
 		"`directory` from duplexfs certificate export-ca, so that the hosts of an earlier cluster keep their certificates")
 	command.Flags().Uint64Var(&site.Number, "site", 0, "with --authority: 2, or one more than that of the earlier cluster")

@@ -26,7 +26,8 @@ func init() {
 		Use:   "break PATH",
 		Short: "Free the locks on a file by fencing the hosts that hold them",
 		Long: "Free the locks on a file by fencing the hosts that hold them. This takes one lease period.\n" +
-			"A fenced host loses all its locks and unsaved writes, on every file, and then continues with a new lease.",
+			"A fenced host loses all its locks and unsaved writes, on every file, and then continues with a new lease.\n" +
+			"Writes that are durable but not published become conflict copies.",
 		Example: "  duplexfs locks break claims/index.db --host host12",
 		Args:    cobra.ExactArgs(1),
 	}).Flags().StringVar(&host, "host", "", "fence only this holder")

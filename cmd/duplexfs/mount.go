@@ -66,7 +66,7 @@ func init() {
 	flags.BoolVar(&options.kernel.AllowOther, "allow-other", os.Geteuid() == 0,
 		"let every user access the mount, subject to permissions")
 	flags.StringVar(&options.consistency, "consistency", "standard",
-		"standard, or strict: opens check the bucket, and opens and saves wait for their export")
+		"standard, or strict: lookups, listings and locks check the bucket, and opens and changes wait for their export")
 	// Shared opens let databases and overlayfs work. They are off because unlocked readers and writers of the mount
 	// can then mix two writes. See journal/decisions/shared-opens.md.
 	flags.BoolVar(&options.client.SharesOpens, "shared-opens", false,

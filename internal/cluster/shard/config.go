@@ -79,7 +79,7 @@ func AddFlags(flags *pflag.FlagSet, c *Config) {
 	flags.IntVar(&c.ShardCount, "shards", 0,
 		"shard count, fixed when --peers founds the cluster (default: 4 per node, from 12 to 256)")
 	flags.IntVar(&c.ReplicaCount, "replicas", DefaultReplicaCount,
-		"replicas of each shard, given enough nodes; read when --peers founds the cluster")
+		"replicas of each shard in a cluster that --peers founds; the default rises with 7 nodes or 7 zones")
 	flags.DurationVar(&c.RepairDelay, "repair-delay", defaultRepairDelay,
 		"time for which a node is down before its replicas are rebuilt elsewhere")
 	config.BytesVar(flags, &c.CacheBytes, "cache-size", defaultCacheBytes, "memory for cached state")
