@@ -37,6 +37,8 @@
 //   - The call has reached the mount's timeout, and the cluster was never healthy for half of it or for 10 s. It is
 //     healthy from 10 s after a fault. The share of the time that a process has waited for a processor or the disk,
 //     which the checker measures, does not count.
+//   - The call overlaps the second after such a timeout on its mount, or after another error by this rule, and the
+//     cluster is not yet healthy. The mount cannot tell whether the kernel has queued it behind the failed call.
 //   - Since 10 s before the open, the mount was killed, its host was paused or cut off from all gateways for over 5 s,
 //     the machine was starved for 9 s of 10, or a call of the same process has timed out.
 //   - An NFS host has lost its session after a fault of a gateway.

@@ -185,6 +185,10 @@ func writeHistory(path string, report *Report, record *history.History) error {
 	for _, operation := range record.Operations {
 		fmt.Fprintln(&text, operation)
 	}
+	for _, call := range record.SystemCalls {
+		fmt.Fprintf(&text, "[%9.4f %9.4f] %s system call io_error=%t\n", call.Call.Seconds(), call.Return.Seconds(),
+			call.Client, call.IsIOError)
+	}
 	for _, sample := range record.Starvation {
 		fmt.Fprintln(&text, sample)
 	}

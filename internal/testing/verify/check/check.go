@@ -146,6 +146,8 @@ type checker struct {
 	retainedKeys map[payload.WriteID][]string
 	// timeouts has the failed operations that can rightly have timed out.
 	timeouts []*history.Operation
+	// timedOutCalls has the system calls that have rightly failed by their own timeout, or by that of an earlier call.
+	timedOutCalls []*history.Operation
 	// starvedLeases has the periods of one lease in which the machine has hardly let a process run.
 	starvedLeases []history.Interval
 }

@@ -30,7 +30,7 @@ func (c *checker) canFaultFail(operation *history.Operation) bool {
 	if operation.HasOldHandles && !operation.IsHostLockless {
 		start = 0
 	}
-	return c.canTimeOut(operation) || c.canLoseConnection(operation, start) ||
+	return c.canTimeOut(operation) || c.hasTimedOutCall(operation) || c.canLoseConnection(operation, start) ||
 		!operation.IsHostLockless && c.canFailHandles(operation, start)
 }
 
@@ -39,15 +39,19 @@ func (c *checker) canFaultFail(operation *history.Operation) bool {
 func (c *checker) canTimeOut(operation *history.Operation) bool {
 	timeout := cmp.Or(operation.Timeout, c.MountTimeout)
 	serviceTime := min(timeout/2, maxServiceTime)
-	faults := slices.DeleteFunc(slices.Clone(c.Faults), func(fault history.Fault) bool {
-		return !fault.CanBlockCalls() || fault.Name == history.LocklessPause && operation.IsHostLockless
-	})
+	faults := c.listBlockingFaults(operation)
 	for end := operation.Return; timeout > 0 && end-timeout >= operation.Call; end -= healthStep {
 		if !c.hasHealthyPeriod(faults, end-timeout, end, serviceTime) {
 			return true
 		}
 	}
 	return false
+}
+
+func (c *checker) listBlockingFaults(operation *history.Operation) []history.Fault {
+	return slices.DeleteFunc(slices.Clone(c.Faults), func(fault history.Fault) bool {
+		return !fault.CanBlockCalls() || fault.Name == history.LocklessPause && operation.IsHostLockless
+	})
 }
 
 // hasHealthyPeriod reports whether the processes could run for duration between start and end, with none of faults.
@@ -103,11 +107,12 @@ func (c *checker) canFailHandles(operation *history.Operation, start time.Durati
 	}
 	isStarved := func(period history.Interval) bool { return period.End > start && period.Start < operation.Return }
 	return slices.ContainsFunc(c.Faults, canExpireLease) || slices.ContainsFunc(c.timeouts, hasTimedOut) ||
-		slices.ContainsFunc(c.starvedLeases, isStarved)
+		slices.ContainsFunc(c.timedOutCalls, hasTimedOut) || slices.ContainsFunc(c.starvedLeases, isStarved)
 }
 
-// indexFailures sets timeouts and starvedLeases.
+// indexFailures sets timeouts, timedOutCalls and starvedLeases.
 func (c *checker) indexFailures() {
+	c.timedOutCalls = c.listTimedOutCalls()
 	c.timeouts = filterOperations(c.Operations, func(operation *history.Operation) bool {
 		return operation.Side == history.File && (!operation.IsAcknowledged() || operation.HasMappingFailed) &&
 			c.canTimeOut(operation)

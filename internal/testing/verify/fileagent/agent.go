@@ -28,6 +28,7 @@ var ErrTimeout = fmt.Errorf("system call did not return within %s", callTimeout)
 // Paths are relative to the mount's root.
 // Errors wrap the errno of the system call.
 type Agent struct {
+	observeCall   CallObserver
 	mountPath     string
 	command       *exec.Cmd
 	input, output io.Closer
@@ -39,8 +40,16 @@ type Agent struct {
 	decoder *gob.Decoder
 }
 
+// CallObserver follows each call that can have timed out in the mount. isIOError means EIO or a failed transaction.
+type CallObserver func(duration time.Duration, isIOError bool)
+
 // Start runs the current executable as an agent and attaches it to the mount at mountPath.
 func Start(mountPath string) (*Agent, error) {
+	return StartObserved(mountPath, func(time.Duration, bool) {})
+}
+
+// StartObserved is Start for an agent whose calls are reported to observeCall.
+func StartObserved(mountPath string, observeCall CallObserver) (*Agent, error) {
 	command := exec.Command("/proc/self/exe", agentArgument)
 	// Preemption signals would interrupt blocking calls with EINTR.
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GODEBUG=asyncpreemptoff=1")
@@ -53,7 +62,7 @@ func Start(mountPath string) (*Agent, error) {
 		return nil, fmt.Errorf("start file agent: %w", err)
 	}
 	agent := &Agent{mountPath: mountPath, command: command, input: input, output: output, exited: make(chan struct{}),
-		encoder: gob.NewEncoder(input), decoder: gob.NewDecoder(output)}
+		encoder: gob.NewEncoder(input), decoder: gob.NewDecoder(output), observeCall: observeCall}
 	if err := agent.AttachMount(); err != nil {
 		agent.Stop()
 		return nil, err
@@ -88,7 +97,7 @@ func (a *Agent) Kill() error {
 func (a *Agent) sendRequest(input request) (response, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	timer := time.AfterFunc(callTimeout, a.Stop)
+	startTime, timer := time.Now(), time.AfterFunc(callTimeout, a.Stop)
 	var output response
 	err := a.encoder.Encode(&input)
 	if err == nil {
@@ -98,6 +107,11 @@ func (a *Agent) sendRequest(input request) (response, error) {
 		err = ErrTimeout
 	} else if output.Errno != 0 {
 		err = output.Errno
+	}
+	isIOError := output.Errno == unix.EIO || slices.ContainsFunc(output.Transactions, Transaction.hasFailed)
+	canWaitForLock := input.Call == callFlock || input.Call == callFcntl || input.Call == callInsert
+	if isIOError || !canWaitForLock {
+		a.observeCall(time.Since(startTime), isIOError)
 	}
 	if err != nil {
 		return output, &fs.PathError{Op: string(input.Call), Path: input.Path, Err: err}

@@ -16,6 +16,8 @@ type Transaction struct {
 	IsBusy, IsCorrupt bool
 }
 
+func (t Transaction) hasFailed() bool { return t.Error != "" && !t.IsBusy }
+
 // InsertRows adds rows to the SQLite database at path concurrently. Each index of ids has its own
 // thread and its own connection, which stays open until it fails or path changes.
 func (a *Agent) InsertRows(path string, ids []payload.WriteID) ([]Transaction, error) {

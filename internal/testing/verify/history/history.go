@@ -351,6 +351,9 @@ func (s *State) GetObjects() map[string]payload.Content {
 type History struct {
 	Operations []*Operation `json:"operations"`
 	Faults     []Fault      `json:"faults"`
+	// SystemCalls has those that failed with EIO or were slow, also outside an operation, ordered by Call. Each has only
+	// its client, its times and IsIOError.
+	SystemCalls []*Operation `json:"system_calls"`
 	// Starvation is ordered by End.
 	Starvation []Starvation `json:"starvation"`
 	// IsStrict is set if the mounts use --consistency=strict.

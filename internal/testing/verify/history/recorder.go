@@ -39,6 +39,21 @@ func (r *Recorder) RecordOperation(operation *Operation, err error) {
 	r.history.Operations = append(r.history.Operations, operation)
 }
 
+// minSlowCallDuration is below any useful timeout of a mount.
+const minSlowCallDuration = 500 * time.Millisecond
+
+// RecordSystemCall adds a call of client that has just returned to History.SystemCalls, if it belongs there.
+func (r *Recorder) RecordSystemCall(client string, duration time.Duration, isIOError bool) {
+	if !isIOError && duration < minSlowCallDuration {
+		return
+	}
+	now := r.Now()
+	call := &Operation{Client: client, Side: File, Call: now - duration, Return: now, IsIOError: isIOError}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.SystemCalls = append(r.history.SystemCalls, call)
+}
+
 // RecordFault adds fault to the history.
 func (r *Recorder) RecordFault(fault Fault) {
 	r.mutex.Lock()
@@ -58,7 +73,8 @@ func (r *Recorder) GetHistory() *History {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return &History{
-		Operations: slices.SortedFunc(slices.Values(r.history.Operations), CompareCalls),
+		Operations:  slices.SortedFunc(slices.Values(r.history.Operations), CompareCalls),
+		SystemCalls: slices.SortedFunc(slices.Values(r.history.SystemCalls), CompareCalls),
 		Faults: slices.SortedFunc(slices.Values(r.history.Faults), func(left, right Fault) int {
 			return cmp.Compare(left.Start, right.Start)
 		}),

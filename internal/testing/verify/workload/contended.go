@@ -31,7 +31,7 @@ func (w *Workload) runKilledLocker(host int, neighbor *fileClient) {
 	defer neighbor.sleepUpTo(2 * time.Second) // Starting a process costs more than any other step.
 	neighbor.lockUsers.RLock()
 	defer neighbor.lockUsers.RUnlock()
-	agent, err := w.startAgent(host)
+	agent, err := w.startAgent(host, neighbor.name+victimSuffix)
 	if err != nil {
 		return // The host is down, which the other clients record.
 	}

@@ -12,6 +12,9 @@ import (
 	"duplexfs.dev/duplexfs/internal/testing/verify/payload"
 )
 
+// victimSuffix ends the client name of a process that is started to be killed.
+const victimSuffix = "-victim"
+
 // ErrKilled is the error of a write whose process was killed as planned.
 var ErrKilled = errors.New("the writer was killed before its save")
 
@@ -27,7 +30,7 @@ func (w *Workload) runKilledWriter(g *clientGroup) {
 	}
 	neighbor.lockUsers.RLock()
 	defer neighbor.lockUsers.RUnlock()
-	agent, err := w.startAgent(g.host)
+	agent, err := w.startAgent(g.host, neighbor.name+victimSuffix)
 	if err != nil {
 		return // The host is down, which the other clients record.
 	}
@@ -35,7 +38,7 @@ func (w *Workload) runKilledWriter(g *clientGroup) {
 
 	target.size /= 2
 	write, data := neighbor.startWrite(target, chooseElement(neighbor.random, history.Edit, history.Truncate, history.Map))
-	write.Client += "-victim"
+	write.Client += victimSuffix
 	file, err := agent.Open(target.path, openFlags[write.Method])
 	if err == nil && write.Method != history.Truncate && neighbor.random.IntN(2) == 0 {
 		err = file.Lock(fileagent.Lock{Kind: chooseElement(neighbor.random, fileagent.LockKinds...)})

@@ -196,19 +196,23 @@ func (w *Workload) getMount(host int) devcluster.MountInfo {
 	return w.config.Mounts[host]
 }
 
-func (w *Workload) startAgent(host int) (*fileagent.Agent, error) {
-	return fileagent.Start(filepath.Join(w.getMount(host).Path, w.config.RootDirectory))
+func (w *Workload) startAgent(host int, clientName string) (*fileagent.Agent, error) {
+	return fileagent.StartObserved(filepath.Join(w.getMount(host).Path, w.config.RootDirectory),
+		func(duration time.Duration, isIOError bool) {
+			w.config.Recorder.RecordSystemCall(clientName, duration, isIOError)
+		})
 }
 
 func (w *Workload) startFileClient(host int, name string) *fileClient {
-	agent, err := w.startAgent(host)
+	clientName := w.getMount(host).Host + "/" + name
+	agent, err := w.startAgent(host, clientName)
 	if err != nil {
 		w.startErr = err
 	} else {
 		w.agents = append(w.agents, agent)
 	}
 	return &fileClient{
-		client: w.newClient(w.getMount(host).Host+"/"+name, history.File), agent: agent,
+		client: w.newClient(clientName, history.File), agent: agent,
 		lockUsers: &w.lockUsers[host], hasSharedOpens: w.hasSharedOpens(host),
 	}
 }
