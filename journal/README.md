@@ -189,6 +189,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A mount kept the duration of its first lease](bugs/changed-lease-duration.md)
 - [Strict and stale listings showed deleted keys](bugs/checked-listing-showed-deleted-keys.md)
 - [The checker excused what the contract does not](bugs/checker-exemptions.md)
+- [The checker refused the early error of a call that follows a timeout](bugs/checker-refused-queued-calls.md)
 - [What the checker found](bugs/checker-findings.md)
 - [After a short fault, checks of the bucket starved the imports](bugs/checks-starved-the-imports.md)
 - [Some checks used outdated permissions, or counted group 0](bugs/checks-with-outdated-permissions.md)
