@@ -189,8 +189,8 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A mount kept the duration of its first lease](bugs/changed-lease-duration.md)
 - [Strict and stale listings showed deleted keys](bugs/checked-listing-showed-deleted-keys.md)
 - [The checker excused what the contract does not](bugs/checker-exemptions.md)
-- [The checker refused the early error of a call that follows a timeout](bugs/checker-refused-queued-calls.md)
 - [What the checker found](bugs/checker-findings.md)
+- [The checker refused the early error of a call that follows a timeout](bugs/checker-refused-queued-calls.md)
 - [After a short fault, checks of the bucket starved the imports](bugs/checks-starved-the-imports.md)
 - [Some checks used outdated permissions, or counted group 0](bugs/checks-with-outdated-permissions.md)
 - [A `chmod` that waited through a recovery succeeded without effect](bugs/chmod-during-a-recovery.md)
@@ -421,6 +421,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [The NFS differences that stay, and their traces](bugs/nfs-programs-with-equal-requests.md)
 - [Read-write opens with `O_TRUNC` were published in part, or mixed](bugs/nfs-read-write-rewrites.md)
 - [An NFS takeover changed the result of a call](bugs/nfs-takeover-changed-answers.md)
+- [After a takeover, the unlock of an NFS holder published nothing](bugs/nfs-takeover-skipped-a-publication.md)
 - [The creator of an NFS temporary file read it as empty after its child had filled it](bugs/nfs-temporary-file-stayed-empty.md)
 - [A wait for an NFS close timed out, and gave old or empty content](bugs/nfs-timeout-gave-old-content.md)
 - [Other hosts missed an NFS rewrite after an unlock or a rename](bugs/nfs-unflushed-at-unlock-or-rename.md)

@@ -23,6 +23,13 @@ func (f *File) SetDraftLabel(label uint64) {
 	h.draftID = cmp.Or(h.draftID, label<<draftSerialBits|uint64(h.id)%(1<<draftSerialBits))
 }
 
+// SetDraftAuthor makes author the User of the next saves of f, instead of its first opener. 0 stands for several users.
+func (f *File) SetDraftAuthor(author model.User) {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	f.handle.user = author
+}
+
 // HasLabel reports whether draftID is that of a File with label.
 func HasLabel(draftID, label uint64) bool {
 	return draftID>>draftSerialBits == label<<draftSerialBits>>draftSerialBits
@@ -87,7 +94,7 @@ func (s *Session) restoreHandle(file *inode, remains *Remains, start openStart) 
 		h.saving.announcement = &announcement{request.GuardFiles}
 	}
 	if request.ClearsPrivileges {
-		h.writing.unprivilegedWriter = request.User
+		h.writing.unprivilegedWriter = cmp.Or(request.User, start.caller.User)
 	}
 	if request.Locked { // An unknown task has made the changes under a lock.
 		h.authors.lockedTasks = []TaskID{0}

@@ -54,15 +54,9 @@ func (c *compound) identifyAcquisitions() (keys []refusedCallKey) {
 	return keys
 }
 
-// wasInterrupted reports whether the host has retransmitted a call with key, and not yet repeated it.
-func (c *compound) wasInterrupted(key refusedCallKey) bool {
-	_, isExpected := c.server.refusedCalls.findValue(key)
-	return isExpected && int64(clock.Now()) < c.server.lastRefusalDeadline.Load()
-}
-
 // finishInterruption precedes a call with key. A later takeover must not find the record of its earlier attempt.
 func (c *compound) finishInterruption(key refusedCallKey) {
-	if c.wasInterrupted(key) {
+	if int64(clock.Now()) < c.server.lastRefusalDeadline.Load() {
 		_, _ = c.takeRefusedCall(key) // After an error the record expires by itself.
 	}
 }

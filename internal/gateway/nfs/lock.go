@@ -85,10 +85,9 @@ func (l *lockState) releaseLock(caller session.Caller, lock model.Lock, publishe
 // file, and the read-write opens of any, share the view of other writers.
 func (l *lockState) mayHaveWritten() bool {
 	v := l.open.view
-	isOfOtherUser := v.draft.author != 0 && v.draft.author != model.MakeUser(l.open.uid)
 	isReader := !l.open.hasReadWriteOpen && !slices.ContainsFunc(l.ranges, isExclusive)
 	isCreatedByOther := v.draft.sequence == 0 && !l.open.hasChanged && v.file.GetStat().Revision == 0
-	return !v.file.GetStatus().IsDirty || !isOfOtherUser && !isReader && !isCreatedByOther
+	return !v.file.GetStatus().IsDirty || v.draft.mayBeWrittenBy(l.open.uid) && !isReader && !isCreatedByOther
 }
 
 // lowerLock gives the core the weaker mode of lock after a grant that the client has not had. It publishes nothing.

@@ -423,7 +423,7 @@ func (c *openCall) finishOpen(file *openFile, v *view, opened *session.File, has
 	}
 	open.recordWriter(c)
 	open.hasReadWriteOpen = open.hasReadWriteOpen || c.mode == readWriteMode
-	open.mode, open.hasChanged = open.mode|c.mode, open.hasChanged || hasChanged
+	open.mode, open.hasChanged = open.mode|c.mode, open.hasChanged || hasChanged || c.reclaimsDraft(v)
 	open.mayRead.Store(open.mode.hasRead())
 	v.updateMode()
 	c.current = object{handle: v.handle}

@@ -10,6 +10,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 // A host whose state this gateway lacks reclaims its opens and locks before it sends anything else. It keeps its cached
@@ -95,7 +96,12 @@ func (c *openCall) reclaimOpen() (err error) {
 		return errDelay
 	}
 	v.usage.hasLogger = v.usage.hasAppended
-	return c.finishOpen(file, v, v.file, v.draft.sequence != 0 && c.mode.hasWrite())
+	return c.finishOpen(file, v, v.file, false)
+}
+
+// reclaimsDraft reports whether c reclaims an open whose close must publish the draft of v.
+func (c *openCall) reclaimsDraft(v *view) bool {
+	return c.isReclaim && c.mode.hasWrite() && v.draft.sequence == restoredSequence && v.draft.mayBeWrittenBy(c.user.uid)
 }
 
 // fenceCreator follows the reclaim of a never-saved file whose lease has ended. If its name was created with O_EXCL,
@@ -195,6 +201,9 @@ func (v *view) restoreDraft(restored *session.File, remains *session.Remains) {
 		request := &remains.Draft.Request
 		v.draft.isRewrite, v.draft.author, v.draft.guardFiles = request.IsRewrite, request.User, request.GuardFiles
 		v.draft.wasLocked = request.Locked
+		if request.Locked && version.GetActive() < 5 { // A gateway of that version records the first opener instead.
+			v.draft.author = 0
+		}
 		if request.MayStayOpen {
 			v.setCloseDeadlines(len(request.GuardFiles) == 0)
 		}

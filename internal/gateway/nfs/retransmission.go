@@ -39,15 +39,17 @@ func (s *Server) expectRepetition(key refusedCallKey) {
 	s.lastRefusalDeadline.Store(int64(clock.Now() + namespace.RefusedCallLifetime))
 }
 
-// loadRefusedCalls learns of the requests of hostName that other gateways have refused.
-func (s *Server) loadRefusedCalls(ctx context.Context, hostName string) error {
+// loadRefusedCalls learns of the refused requests that hostName has yet to repeat, and adds them to t.
+func (s *Server) loadRefusedCalls(ctx context.Context, hostName string, t *takeover) error {
 	query := &namespace.CallAttempt{Host: xxhash.Sum64String(hostName)}
 	list, err := namespace.ListRefusedCalls.Call(ctx, s.Shards, s.getRefusalShard(query.Host), query)
 	if err != nil {
 		return err
 	}
 	for _, digest := range list.Digests {
-		s.expectRepetition(refusedCallKey{query.Host, digest})
+		key := refusedCallKey{query.Host, digest}
+		s.expectRepetition(key)
+		t.wasInterrupted[key] = true
 	}
 	return nil
 }

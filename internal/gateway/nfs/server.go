@@ -240,7 +240,7 @@ func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) 
 	}
 	if err == nil && inventory.lease.Name().AdoptionCount > 0 {
 		ctx := core.Remote().NewCallContext()
-		err = cmp.Or(s.loadRefusedCalls(ctx, c.hostName), c.adoptReservations(ctx, inventory))
+		err = cmp.Or(s.loadRefusedCalls(ctx, c.hostName, inventory), c.adoptReservations(ctx, inventory))
 	}
 	if err != nil {
 		core.Close()

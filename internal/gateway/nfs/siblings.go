@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/platform/version"
@@ -250,14 +251,22 @@ func (c *compound) isLosingOverwrite(v *view) (bool, error) {
 // staging, whose reply has the newest revision.
 func (c *client) hasLostEdit(v *view, uid uint32) bool {
 	d, base, newest := &v.draft, v.file.GetSavedSnapshot().Stat, v.file.GetNewestStat()
-	if !d.isEdit || d.isRewrite || !v.file.GetStatus().HasWrites || v.file.HasCopy() || base.Revision == 0 ||
+	if !d.isEdit || d.isOpenRewrite || !v.file.GetStatus().HasWrites || v.file.HasCopy() || base.Revision == 0 ||
 		newest.Revision <= base.Revision || newest.ImportRevision > base.Revision {
 		return false
 	}
-	// Written bytes beat a mere resize, and the edits of lock holders can merge.
+	// Written bytes beat a mere resize.
 	hasWrites := newest.AppendBase > base.Revision && newest.Size >= base.Size ||
 		newest.Size > 0 && newest.RewriteRevision > base.Revision
-	return v.lag.isTruncated || hasWrites && !c.hasLockOf(uid) && !v.hasLock()
+	if !v.hasLock() && !c.hasLockOf(uid) {
+		return !d.isRewrite && (v.lag.isTruncated || hasWrites)
+	}
+	// The edit of a holder can merge, but not if it truncates, or if a writer has ignored its lock on the whole file.
+	isIgnored := newest.UnmergeableRevision > base.Revision &&
+		v.hasLockState(func(l *lockState) bool { return l.flockMode == model.LockExclusive })
+	removesBytes := d.hasTruncation && base.Size > 0
+	return v.lag.isTruncated && !d.isRewrite || hasWrites && isIgnored ||
+		removesBytes && (hasWrites || newest.Size > base.Size)
 }
 
 // resumeAppends follows the end of a draft of v. It commits the appends that have waited for that again.

@@ -14,6 +14,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/client/remote"
 	"duplexfs.dev/duplexfs/internal/client/session"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 // No gateway replicates the state of its clients. The cluster has the lease of a host with its locks and drafts, and
@@ -34,6 +35,9 @@ type takeover struct {
 	reservations []*namespace.Reservation
 	appliedCalls map[uint64]protocol.AppliedCall
 	storedViews  map[fileHandle]*protocol.StoredView
+	// wasInterrupted has the calls that the host has yet to repeat. Server.refusedCalls also has those that it has
+	// repeated at another gateway.
+	wasInterrupted map[refusedCallKey]bool
 
 	mutex sync.Mutex
 	// drafts and creations have what no open has taken. refusedDrafts belong to opens that could not be continued.
@@ -48,7 +52,7 @@ func fetchTakeover(transport *remote.Client, shardCount int, hasContinued bool) 
 	t := &takeover{
 		lease: transport.GetLease(), locks: map[model.InodeID][]protocol.HeldLock{},
 		creations: map[model.InodeID]*protocol.CreatedFile{}, hasDraft: map[model.InodeID]bool{},
-		hasRefusal: map[model.InodeID]bool{},
+		hasRefusal: map[model.InodeID]bool{}, wasInterrupted: map[refusedCallKey]bool{},
 	}
 	t.hasContinued.Store(hasContinued)
 	inventory, err := transport.FetchInventory(transport.NewCallContext(), t.lease)
@@ -175,7 +179,7 @@ func (c *compound) finishTakeover(t *takeover) (err error) {
 	for _, remains := range closed {
 		var publishErr error
 		switch key := makeOpenKey(c.client.hostName, remains.GetFileRef().Location.Name); {
-		case !isLeftByOpen(remains) || !c.wasInterrupted(key):
+		case !isLeftByOpen(remains) || !t.wasInterrupted[key]:
 			publishErr = c.publishRemains(t, remains)
 		case remains.Draft == nil:
 			c.client.keepCreation(remains)
@@ -197,8 +201,8 @@ func (c *compound) finishTakeover(t *takeover) (err error) {
 			&request.ID)
 		err = preferTimeout(err, abandonErr)
 	}
-	unlocks, unlockedFiles := c.listUnreclaimedLocks(t)
-	err = preferTimeout(err, c.publishRestoredViews(unlockedFiles))
+	unlocks, unlockedFiles, releasedFiles := c.listUnreclaimedLocks(t)
+	err = preferTimeout(err, c.publishRestoredViews(unlockedFiles, releasedFiles))
 	for _, request := range unlocks {
 		err = preferTimeout(err, c.client.remote.LowerLock(c.client.remote.NewCallContext(), t.lease, request))
 	}
@@ -233,14 +237,15 @@ func (c *compound) publishRemains(t *takeover, remains session.Remains) error {
 	return c.publishView(v)
 }
 
-// publishRestoredViews publishes the drafts whose writers have all closed, and those that the end of an exclusive lock
-// on one of unlockedFiles would have published.
-func (c *compound) publishRestoredViews(unlockedFiles []model.InodeID) (err error) {
+// publishRestoredViews publishes the drafts whose authors have closed, and those that the end of an exclusive lock
+// would have published: see listUnreclaimedLocks.
+func (c *compound) publishRestoredViews(unlockedFiles, releasedFiles []model.InodeID) (err error) {
 	for _, v := range c.client.listAllViews() {
 		file := c.client.lockFile(v.handle.inode)
-		if v.draft.sequence == restoredSequence && (!v.getMode().hasWrite() || v.followsUnlock(unlockedFiles)) {
+		isRestored := v.draft.sequence == restoredSequence
+		if isRestored && (v.isClosedByAuthor() || v.followsUnlock(unlockedFiles) || v.wasWrittenUnder(releasedFiles)) {
 			err = preferTimeout(err, c.publishOpenView(v))
-		} else if v.draft.sequence == restoredSequence && v.isAppending() { // Its commit was interrupted.
+		} else if isRestored && v.isAppending() { // Its commit was interrupted.
 			err = preferTimeout(err, c.commitView(v))
 		}
 		c.client.unlockFile(file)
@@ -248,7 +253,22 @@ func (c *compound) publishRestoredViews(unlockedFiles []model.InodeID) (err erro
 	return err
 }
 
-// followsUnlock describes a restored draft. It requires the mutex of the openFile.
+// isClosedByAuthor reports whether no writer of v can have made its draft. It requires the mutex of the openFile, as
+// do the next two methods.
+func (v *view) isClosedByAuthor() bool {
+	return !slices.ContainsFunc(v.opens, func(open *openState) bool {
+		return open.mode.hasWrite() && (v.draft.mayBeWrittenBy(open.uid) || version.GetActive() < 5)
+	})
+}
+
+// wasWrittenUnder reports whether the restored draft of v proves that the host has had a lock on one of lockFiles.
+func (v *view) wasWrittenUnder(lockFiles []model.InodeID) bool {
+	return !v.hasLock() && slices.ContainsFunc(lockFiles, func(id model.InodeID) bool {
+		return id == v.handle.inode && v.draft.wasLocked || !v.draft.isRewrite && slices.Contains(v.draft.guardFiles, id)
+	})
+}
+
+// followsUnlock describes a restored draft.
 func (v *view) followsUnlock(unlockedFiles []model.InodeID) bool {
 	if slices.Contains(unlockedFiles, v.handle.inode) {
 		return !v.draft.isRewrite || v.draft.wasLocked
@@ -259,8 +279,11 @@ func (v *view) followsUnlock(unlockedFiles []model.InodeID) bool {
 }
 
 // listUnreclaimedLocks returns the unlocks for the ranges of the inventory that no lock state has, and the files on
-// which the host has ended an exclusive lock.
-func (c *compound) listUnreclaimedLocks(t *takeover) (unlocks []*protocol.LockRequest, unlockedFiles []model.InodeID) {
+// which the host has ended an exclusive lock. releasedFiles has those on which it keeps none, and has either ended one
+// or missed its grant.
+func (c *compound) listUnreclaimedLocks(
+	t *takeover,
+) (unlocks []*protocol.LockRequest, unlockedFiles, releasedFiles []model.InodeID) {
 	for inode, inventory := range t.locks {
 		file := c.client.lockFile(inode)
 		for _, held := range inventory {
@@ -268,15 +291,18 @@ func (c *compound) listUnreclaimedLocks(t *takeover) (unlocks []*protocol.LockRe
 				lock := model.Lock{Owner: held.Lock.Owner, Flock: held.Lock.Flock, Start: unclaimed.Start,
 					End: unclaimed.End}
 				unlocks = append(unlocks, &protocol.LockRequest{File: held.File, Lock: lock})
-				isUnlock := !t.isRefused(inode) && !c.wasInterrupted(makeLockKey(c.client.hostName, inode, lock.Owner))
-				if held.Lock.Mode == model.LockExclusive && isUnlock {
+				switch {
+				case held.Lock.Mode != model.LockExclusive || t.isRefused(inode):
+				case !t.wasInterrupted[makeLockKey(c.client.hostName, inode, lock.Owner)]:
 					unlockedFiles = append(unlockedFiles, inode)
+				case !slices.ContainsFunc(file.views, (*view).hasExclusiveLock):
+					releasedFiles = append(releasedFiles, inode)
 				}
 			}
 		}
 		c.client.unlockFile(file)
 	}
-	return unlocks, unlockedFiles
+	return unlocks, unlockedFiles, releasedFiles
 }
 
 // subtractLocks returns the parts of lock that its owner does not have through any open of f.

@@ -51,13 +51,18 @@ type draft struct {
 	sequence uint64
 	author   model.User
 	// These describe a restored draft: the other files on which its author had an exclusive lock at its last commit, and
-	// whether it was written under any lock.
+	// whether its view then had a lock.
 	guardFiles []model.InodeID
 	wasLocked  bool
 }
 
 func (d *draft) isPureAppend() bool {
 	return !d.isEdit && len(d.appended) == 1 && d.appended[0].Start == d.savedSize
+}
+
+// mayBeWrittenBy reports whether d can have a change by uid.
+func (d *draft) mayBeWrittenBy(uid uint32) bool {
+	return d.author == 0 || d.author == model.MakeUser(uid)
 }
 
 func (v *view) hasUnmatchedResize() bool { return v.draft.hasUnmatchedResize && v.isTruncating() }
@@ -79,10 +84,19 @@ func (c *client) beginChange(v *view, writer *user) {
 	if v.draft.author != author {
 		v.draft.author = 0
 	}
+	v.file.SetDraftAuthor(v.getStagedAuthor())
 	if writer.uid != 0 {
 		v.file.RecordUnprivilegedWriter(author)
 	}
 	c.setCommitted(v, false)
+}
+
+// getStagedAuthor returns the author that a takeover restores. It is 0 for one without an open, which cannot close.
+func (v *view) getStagedAuthor() model.User {
+	if len(v.opens) > 0 && v.isClosedByAuthor() {
+		return 0
+	}
+	return v.draft.author
 }
 
 // recordRewrite follows a truncation of v to 0 that its open has asked for.

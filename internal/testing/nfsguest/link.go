@@ -16,6 +16,8 @@ type Link struct {
 	sockets map[net.Conn]struct{}
 	// resumed is closed unless the link is paused.
 	resumed chan struct{}
+	// dropCount counts the calls of DropPausedBytes.
+	dropCount int
 	// onMarker runs under mutex before the next request that has marker, unless that is nil.
 	marker   []byte
 	onMarker func()
@@ -60,6 +62,14 @@ func (l *Link) Resume() {
 	default:
 		close(l.resumed)
 	}
+}
+
+// DropPausedBytes is Resume that ends the connections which have held bytes, without delivering those.
+func (l *Link) DropPausedBytes() {
+	l.mutex.Lock()
+	l.dropCount++
+	l.mutex.Unlock()
+	l.Resume()
 }
 
 // DropRepliesAfter discards the bytes from the server, from the next request that has marker until the next SetTarget.
@@ -157,6 +167,7 @@ func (w pausedWriter) Write(data []byte) (int, error) {
 		w.link.recording.Write(data)
 	}
 	resumed, isDropped := w.link.resumed, w.isReply && w.link.onDroppedReply != nil
+	dropCount := w.link.dropCount
 	if isDropped {
 		w.link.onDroppedReply()
 	}
@@ -165,5 +176,11 @@ func (w pausedWriter) Write(data []byte) (int, error) {
 		return len(data), nil
 	}
 	<-resumed
+	w.link.mutex.Lock()
+	isDropped = dropCount != w.link.dropCount
+	w.link.mutex.Unlock()
+	if isDropped {
+		return 0, net.ErrClosed
+	}
 	return w.socket.Write(data)
 }
