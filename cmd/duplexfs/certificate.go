@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,11 +14,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/recovery"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/progress"
+	"duplexfs.dev/duplexfs/internal/platform/status"
 	"duplexfs.dev/duplexfs/internal/security/enrollment"
 )
 
@@ -64,7 +67,30 @@ func listCertificates(ctx context.Context, call systemCall) error {
 	if err != nil {
 		return err
 	}
+	if call.client.Topology().Site != 0 {
+		fmt.Fprintln(os.Stderr, earlierSiteNotice)
+	}
 	return printHolders(call, inventory.Holders)
+}
+
+const earlierSiteNotice = "A holder from an earlier site is listed only once it has mounted or run duplexfs " +
+	"certificate renew here. Until then you can revoke it by name, and rotate-ca locks it out."
+
+// revokeEarlierName revokes the certificates of name that an earlier site has issued. It returns the serial that stands
+// for them, or "" at the first site.
+func revokeEarlierName(ctx context.Context, call systemCall, name string) (string, error) {
+	topology := call.client.Topology()
+	if topology.Site == 0 {
+		return "", nil
+	}
+	if topology.GetClusterVersion() < 5 {
+		fmt.Fprintln(os.Stderr, "Until duplexfs node finalize has run, certificates that only an earlier site knows "+
+			"stay valid. Revoke those by --serial.")
+		return "", nil
+	}
+	request := &enrollment.RevokeRequest{Serial: membership.FormatNameRevocation(name, time.Now().Unix())}
+	_, err := enrollment.Revoke.Call(ctx, call.client, statemachine.SystemShard, request)
+	return request.Serial, err
 }
 
 func revokeCertificate(ctx context.Context, call systemCall, isSerial bool) error {
@@ -77,6 +103,13 @@ func revokeCertificate(ctx context.Context, call systemCall, isSerial bool) erro
 		request = &enrollment.RevokeRequest{Serial: serial.Text(16)}
 	}
 	revoked, err := enrollment.Revoke.Call(ctx, call.client, statemachine.SystemShard, request)
+	if !isSerial && (err == nil || status.Is(err, status.NotFound)) {
+		var nameErr error
+		request.Serial, nameErr = revokeEarlierName(ctx, call, request.Name)
+		if request.Serial != "" {
+			revoked, err = cmp.Or(revoked, &enrollment.Inventory{}), nameErr
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -90,7 +123,10 @@ func revokeCertificate(ctx context.Context, call systemCall, isSerial bool) erro
 		return fmt.Errorf("the certificate is revoked, but duplexfs recover could undo that; "+
 			"repeat the command to record it in the bucket: %w", err)
 	}
-	if len(revoked.Holders) == 0 {
+	if len(revoked.Holders) == 0 && !isSerial {
+		fmt.Fprintf(os.Stderr, "Each certificate of an earlier site with the name %q is revoked, but this site has never "+
+			"seen one. Check the spelling.\n", request.Name)
+	} else if len(revoked.Holders) == 0 {
 		fmt.Fprintf(os.Stderr, "Serial %s is revoked, but the cluster has never seen that certificate.\n", request.Serial)
 	}
 	return printHolders(call, revoked.Holders)
@@ -144,6 +180,9 @@ func printCredentials(options *toolOptions, tlsDirectory string) error {
 }
 
 func rotateAuthority(ctx context.Context, call systemCall) error {
+	if call.client.Topology().Site != 0 {
+		fmt.Fprintln(os.Stderr, earlierSiteNotice)
+	}
 	bar := progress.NewBar("rotating", 100)
 	notices := rate.Sometimes{Interval: 20 * time.Second}
 	err := enrollment.RotateAuthority(ctx, call.client, func(inventory *enrollment.Inventory) {

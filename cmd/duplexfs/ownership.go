@@ -31,6 +31,8 @@ func init() {
 	}).Flags()
 	flags.BoolVar(&options.skipsWait, "no-wait", false,
 		"serve at once; safe only if every gateway of the former owner has been stopped for 30 s")
+	flags.BoolVar(&options.acceptsOtherPrefix, "accept-permission-loss", false,
+		"replace a cluster with a wider or narrower prefix, whose recorded permissions and revocations no longer apply")
 }
 
 func showOwners(ctx context.Context, call systemCall) error {
@@ -41,7 +43,7 @@ func showOwners(ctx context.Context, call systemCall) error {
 	return call.printReport(owners, func(output io.Writer) { admin.PrintOwners(output, owners) })
 }
 
-type transferOptions struct{ skipsWait bool }
+type transferOptions struct{ skipsWait, acceptsOtherPrefix bool }
 
 func (o *transferOptions) transferOwnership(ctx context.Context, call systemCall) error {
 	client := admin.NewClient(call.client.Router)
@@ -49,7 +51,7 @@ func (o *transferOptions) transferOwnership(ctx context.Context, call systemCall
 	if err != nil {
 		return err
 	}
-	err = client.TransferOwnership(ctx, o.skipsWait, func(wait time.Duration) {
+	err = client.TransferOwnership(ctx, o.skipsWait, o.acceptsOtherPrefix, func(wait time.Duration) {
 		fmt.Fprintf(os.Stderr, "waiting up to %v until the former owner can no longer act\n", wait)
 	})
 	if err != nil {

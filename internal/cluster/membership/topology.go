@@ -132,7 +132,7 @@ func (t *Topology) AuthorizePeer(identity pki.Identity) error {
 	if identity.NodeID != 0 && identity.NodeID < GetFirstNodeID(t.Site) {
 		return status.Errorf(status.PermissionDenied, "%s belongs to a site before site %d", identity.Name, t.Site)
 	}
-	if t.IsRevoked(identity.Serial) || t.IsRevoked(identity.Issuer) {
+	if t.IsRevoked(identity.Serial) || t.IsRevoked(identity.Issuer) || t.isNameRevoked(identity) {
 		return status.Errorf(status.PermissionDenied, "certificate %s of %s is revoked", identity.Serial, identity.Name)
 	}
 	return nil

@@ -12,15 +12,13 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 	"duplexfs.dev/duplexfs/internal/platform/pki"
 	"duplexfs.dev/duplexfs/internal/platform/rpc"
 	"duplexfs.dev/duplexfs/internal/platform/wire"
 )
 
-const (
-	maxSurvivorAttemptCount = 3
-	survivorRetryDelay      = 500 * time.Millisecond
-)
+const survivorRetryDelay = 500 * time.Millisecond
 
 var (
 	listSurvivorsMethod = rpc.NewMethod[wire.Empty, survivorList](700, "shard.list_survivors")
@@ -74,9 +72,11 @@ const survivorTimeout = 5 * time.Second
 func (c Client) PlanQuorums(ctx context.Context, lost []membership.NodeID) (*QuorumPlan, error) {
 	known := c.Topology()
 	replies := membership.CallNodes(ctx, c.Router, known.ListNodes(), survivorTimeout, listSurvivorsMethod, &wire.Empty{})
-	for index := range replies { // One slow handshake must not suggest that a gateway is lost.
-		for attempt := 1; attempt < maxSurvivorAttemptCount && replies[index].Err != nil &&
-			!slices.Contains(lost, replies[index].Node); attempt++ {
+	// A call waits only briefly for a handshake, and a slow one must not suggest that a gateway is lost.
+	deadline := clock.Now() + survivorTimeout
+	for index := range replies {
+		for isRetried := false; replies[index].Err != nil && !slices.Contains(lost, replies[index].Node) &&
+			ctx.Err() == nil && (!isRetried || clock.Now() < deadline); isRetried = true {
 			time.Sleep(survivorRetryDelay)
 			replies[index] = membership.CallNodes(ctx, c.Router, []membership.NodeID{replies[index].Node}, survivorTimeout,
 				listSurvivorsMethod, &wire.Empty{})[0]

@@ -26,7 +26,7 @@ func (s *Server) serveOwnership(
 	if request.IsTransfer {
 		err := s.Bucket.CheckVersionIDs(ctx)
 		if err == nil {
-			err = s.Ownership.Transfer(ctx, request.SkipsWait)
+			err = s.Ownership.Transfer(ctx, request.SkipsWait, request.AcceptsOtherPrefix)
 		}
 		if err != nil {
 			return nil, err
@@ -53,8 +53,11 @@ func (c *Client) ListOwners(ctx context.Context) ([]Owner, error) {
 
 // TransferOwnership makes this cluster the owner of its prefix, and returns once every gateway that answers serves.
 // reportWait receives the length of the wait for the former owners, unless there is none.
-func (c *Client) TransferOwnership(ctx context.Context, skipsWait bool, reportWait func(time.Duration)) error {
-	reply, err := CallGateway(ctx, c, "", ownershipMethod, &ownershipRequest{IsTransfer: true, SkipsWait: skipsWait})
+func (c *Client) TransferOwnership(
+	ctx context.Context, skipsWait, acceptsOtherPrefix bool, reportWait func(time.Duration),
+) error {
+	request := &ownershipRequest{IsTransfer: true, SkipsWait: skipsWait, AcceptsOtherPrefix: acceptsOtherPrefix}
+	reply, err := CallGateway(ctx, c, "", ownershipMethod, request)
 	if err != nil {
 		return err
 	}

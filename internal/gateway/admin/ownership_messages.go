@@ -7,6 +7,8 @@ package admin
 type ownershipRequest struct {
 	IsTransfer bool
 	SkipsWait  bool
+	// AcceptsOtherPrefix is the argument of ownership.Watcher.Transfer.
+	AcceptsOtherPrefix bool
 }
 
 // Owner has the fields of ownership.Owner.

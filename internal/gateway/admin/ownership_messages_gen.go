@@ -200,10 +200,11 @@ func (z *ownershipReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z ownershipRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.IsTransfer)
 	o = msgp.AppendBool(o, z.SkipsWait)
+	o = msgp.AppendBool(o, z.AcceptsOtherPrefix)
 	return
 }
 
@@ -232,6 +233,14 @@ func (z *ownershipRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsOtherPrefix, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsOtherPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -246,6 +255,6 @@ func (z *ownershipRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ownershipRequest) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }

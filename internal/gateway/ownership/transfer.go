@@ -41,8 +41,9 @@ func (w *Watcher) ListOwners(ctx context.Context) ([]Owner, error) {
 }
 
 // Transfer makes this cluster the owner of its prefix in place of every cluster whose prefix overlaps it.
-// It returns before the wait, which skipsWait omits. It can be repeated.
-func (w *Watcher) Transfer(ctx context.Context, skipsWait bool) error {
+// It returns before the wait, which skipsWait omits. It can be repeated. Unless acceptsOtherPrefix is set, it
+// replaces only a cluster with the same prefix.
+func (w *Watcher) Transfer(ctx context.Context, skipsWait, acceptsOtherPrefix bool) error {
 	own, err := w.makeOwnClaim(ctx)
 	for err == nil && !w.canWrite() {
 		err = clock.Sleep(ctx, pollInterval)
@@ -51,7 +52,7 @@ func (w *Watcher) Transfer(ctx context.Context, skipsWait bool) error {
 		return status.Errorf(status.Unavailable, "the gateway has not probed the bucket yet: %v", err)
 	}
 	for {
-		isDone, err := w.tryTransfer(ctx, own, skipsWait)
+		isDone, err := w.tryTransfer(ctx, own, skipsWait, acceptsOtherPrefix)
 		if isDone || err != nil && !status.Is(err, status.Stale) {
 			return err
 		}
@@ -62,7 +63,9 @@ func (w *Watcher) Transfer(ctx context.Context, skipsWait bool) error {
 }
 
 // tryTransfer reports whether the record needed no change.
-func (w *Watcher) tryTransfer(ctx context.Context, own claim, skipsWait bool) (isDone bool, err error) {
+func (w *Watcher) tryTransfer(
+	ctx context.Context, own claim, skipsWait, acceptsOtherPrefix bool,
+) (isDone bool, err error) {
 	stored, err := w.refreshRecord(ctx, own)
 	if err != nil {
 		return false, err
@@ -78,6 +81,13 @@ func (w *Watcher) tryTransfer(ctx context.Context, own claim, skipsWait bool) (i
 	}
 	if held != nil && (held.WaitSeconds == 0 || !skipsWait) {
 		return true, nil
+	}
+	if other := next.findOverlap(own.Prefix); held == nil && other != nil && other.Prefix != own.Prefix &&
+		!acceptsOtherPrefix {
+		return false, status.Errorf(status.InvalidArgument, "the former owner serves prefix %q, and this cluster %q, so it "+
+			"would not find the permissions of that root directory and of uploads, the revocations or the retained copies: "+
+			"create a cluster with the same prefix, or add --accept-permission-loss and restrict the files and repeat the "+
+			"revocations before hosts mount", other.Prefix, own.Prefix)
 	}
 	if held == nil {
 		own.Lineage = w.proposeLineage()

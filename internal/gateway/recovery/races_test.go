@@ -93,7 +93,10 @@ func TestStaleReaderKeepsAPutAfterRecoveryFromAShorterLog(t *testing.T) {
 	f := admintest.StartFixture(t, devcluster.Config{Gateways: 3, Stores: 1, Hosts: 1})
 	f.RequireCommand("node", "wait")
 	f.Gateways[0].Stop()
-	f.RunScript(0, "for index in {1..200}; do echo $index >counter; done; rm counter")
+	for range 20 { // Each script has its own timeout.
+		f.RunScript(0, "for index in {1..10}; do echo $$.$index >counter; done")
+	}
+	f.RunScript(0, "rm counter")
 	f.PutObject("state", "read")
 	f.RequireCommand("sync", "/")
 	path := filepath.Join(f.Hosts[0].MountPath, "state") // The root is the one directory that keeps its inode number.

@@ -100,6 +100,10 @@ func TestRecoveryFromOutdatedReplicaNamesMissingSaves(t *testing.T) {
 		require.NoError(t, gateway.Restart(t.Context()))
 	}
 
+	f.WaitForText("dry run", func() string { // The next command's timeout leaves no time for a slow start.
+		output, _ := f.RunCommand("recover", "--dry-run")
+		return output
+	})
 	f.RequireCommandError("run duplexfs recover again", "recover", "--timeout", "8s")
 	var doubtfulPaths []string
 	for _, change := range runRecovery(f, "--audit-logs", auditLog).DoubtfulChanges {

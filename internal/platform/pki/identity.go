@@ -61,6 +61,8 @@ type Identity struct {
 	Serial string
 	// Issuer is the common name of the authority. It is ignored when issuing.
 	Issuer string
+	// IssueTime is in Unix seconds. It is ignored when issuing.
+	IssueTime int64
 }
 
 // identityScheme marks the URI subject alternative name that encodes an Identity.
@@ -105,6 +107,9 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 		RootSquash: query.Has("root_squash"),
 		Serial:     certificate.SerialNumber.Text(16),
 		Issuer:     certificate.Issuer.CommonName,
+	}
+	if !certificate.NotAfter.IsZero() { // A delegated identity has no certificate of its own.
+		identity.IssueTime = certificate.NotAfter.Add(-GetValidity(certificate)).Unix()
 	}
 	if query.Has("node_id") {
 		if identity.NodeID, err = strconv.ParseUint(query.Get("node_id"), 10, 64); err != nil {

@@ -58,6 +58,7 @@ func TestHandshakeCarriesIdentity(t *testing.T) {
 	require.NoError(t, err)
 	expected.Serial = client.Certificate().Leaf.SerialNumber.Text(16)
 	expected.Issuer = client.Certificate().Leaf.Issuer.CommonName
+	expected.IssueTime = client.Certificate().Leaf.NotAfter.Add(-time.Hour).Unix()
 	require.Equal(t, expected, actual)
 }
 

@@ -158,6 +158,7 @@ func TestRevocationCoversRenewedCertificates(t *testing.T) {
 	require.NotEqual(t, first.Serial, renewed.Serial)
 	require.Equal(t, pki.Identity{
 		Role: pki.RoleHost, Name: "host", Prefix: "claims/", ReadOnly: true, Serial: renewed.Serial, Issuer: first.Issuer,
+		IssueTime: renewed.IssueTime,
 	}, renewed)
 
 	conn, err := rpc.Dial(t.Context(), f.Addresses()[2], host.Credentials(), rpc.NewMux())
