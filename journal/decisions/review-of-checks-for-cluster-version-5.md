@@ -87,7 +87,7 @@ No gate is missing.
 | `test/nfs/random_hosts_test.go` | The same number of steps is drawn from 9 kinds instead of 6, so each earlier kind runs less often. The final checks are stricter. | Neutral |
 | `verify/check/failures.go`, `verify/soak/incidents.go` | An early error is also excused by measured starvation, or by an excused timeout of the same process. | Yes: both can fail handles. |
 | `verify/check/conflicts.go` | A PUT that a backup's rename has moved may become a conflict copy if another object request follows. | Yes: moved content loses to the bucket. |
-| `verify/run.go` | A setup that starvation has made time out gets 3 attempts. | No |
+| `verify/run.go` | A setup that starvation has made time out gets 3 attempts. | No. It has been [narrowed](../bugs/verify-start-on-a-starved-machine.md) to the errors that the load would excuse too. |
 | `verify/convergence.go` | Every directory is listed before the probe, so the healing of lost events starts earlier within the same limit. It was changed after seed 72006 had failed. | Yes: the 60 s count from a listing. |
 | `test/permissions/kept_permissions_test.go` | The feed is stalled in the used directory, so the order in which a gateway reads the first version is no longer run. | Partly: unknown permissions are the narrowest. No test here asserts that result. |
 | `membership/retry_budget_test.go` | GOMAXPROCS 1 allows fewer interleavings. | No |

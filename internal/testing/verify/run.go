@@ -191,9 +191,8 @@ func (r *run) startRecording(info *devcluster.Info) (stopMeasuring func(), err e
 		if err == nil {
 			return stopMeasuring, nil
 		}
-		setup := &history.Operation{Return: r.recorder.Now()}
 		stopMeasuring()
-		if !check.CanFaultFail(r.getHistory(), setup) {
+		if !check.HasOnlyExplainedTimeouts(r.getHistory()) {
 			break
 		}
 	}
@@ -211,7 +210,9 @@ func (r *run) startClients(info *devcluster.Info) error {
 		return errors.New("the cluster has no mounts")
 	}
 	rootDirectory := fmt.Sprintf("verify-%d-%08x", r.Seed, rand.Uint32())
-	agent, err := fileagent.Start(info.Mounts[0].Path)
+	agent, err := fileagent.StartObserved(info.Mounts[0].Path, func(duration time.Duration, isIOError bool) {
+		r.recorder.RecordSystemCall(info.Mounts[0].Host+"/setup", duration, isIOError)
+	})
 	if err != nil {
 		return err
 	}

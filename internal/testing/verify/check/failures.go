@@ -24,6 +24,17 @@ func CanFaultFail(record *history.History, operation *history.Operation) bool {
 	return newChecker(record).canFaultFail(operation)
 }
 
+// HasOnlyExplainedTimeouts reports whether a system call of record has rightly timed out, and no system call or
+// operation has failed for another cause.
+func HasOnlyExplainedTimeouts(record *history.History) bool {
+	c := newChecker(record)
+	isUnexplained := func(operation *history.Operation) bool {
+		hasFailed := operation.IsIOError || !operation.IsAcknowledged()
+		return hasFailed && (operation.IsErrorDefinite || !c.canFaultFail(operation))
+	}
+	return len(c.timedOutCalls) > 0 && !slices.ContainsFunc(slices.Concat(c.SystemCalls, c.Operations), isUnexplained)
+}
+
 // canFaultFail reports whether operation can have timed out, or can have used a handle that had rightly failed before.
 func (c *checker) canFaultFail(operation *history.Operation) bool {
 	start := cmp.Or(operation.OpenCall, operation.Call)

@@ -143,3 +143,26 @@ func TestNothingIsGrantedFiveSecondsIntoABucketOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestSetupIsRepeatedOnlyAfterTimeoutsThatStarvationExplains(t *testing.T) {
+	for _, test := range []struct {
+		name       string
+		isRepeated bool
+		change     func(*builder)
+	}{
+		{"starved timeout", true, func(*builder) {}},
+		{"starvation that ends before the timeout", true, func(b *builder) { b.addStarvation(8, 0.8) }},
+		{"timeout without starvation", false, func(b *builder) { b.Starvation = nil }},
+		{"starvation only before the call", false, func(b *builder) { b.addStarvation(5, 0.8) }},
+		{"early error", false, func(b *builder) { b.SystemCalls[0].Call = 8 * time.Second }},
+		{"slow call without an error", false, func(b *builder) { b.SystemCalls[0].IsIOError = false }},
+		{"wrong errno beside it", false, func(b *builder) { b.addError("h0/a", 9, 10).IsErrorDefinite = true }},
+		{"early error on another host", false, func(b *builder) { b.addError("h1/a", 9, 10) }},
+	} {
+		b := newBuilder("race/f.dat")
+		b.MountTimeout, b.SystemCalls = 3*time.Second, []*history.Operation{newSystemCall("h0/a", 5, 8.5, true)}
+		b.addStarvation(10, 0.8)
+		test.change(b)
+		require.Equal(t, test.isRepeated, HasOnlyExplainedTimeouts(&b.History), test.name)
+	}
+}

@@ -29,6 +29,7 @@ func (c *checker) listTimedOutCalls() []*history.Operation {
 	isInSeries := map[*history.Operation]bool{}
 	// The first call can have succeeded, because the kernel repeats a failed lookup.
 	for _, first := range filterOperations(c.SystemCalls, c.canTimeOut) {
+		isInSeries[first] = first.IsIOError
 		start, end := first.Call+c.MountTimeout, first.Return+queuedCallWindow
 		for _, call := range failures {
 			if call.Call < end && call.Return >= start && call.GetHost() == first.GetHost() {
@@ -36,7 +37,7 @@ func (c *checker) listTimedOutCalls() []*history.Operation {
 			}
 		}
 	}
-	return filterOperations(failures, func(call *history.Operation) bool { return isInSeries[call] })
+	return filterOperations(c.SystemCalls, func(call *history.Operation) bool { return isInSeries[call] })
 }
 
 // isUnhealthyBefore reports whether the cluster had no time to answer operation in the queuedCallWindow before end.
