@@ -186,6 +186,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [The kernel served a directory's old path](bugs/cached-directory-entry.md)
 - [A read from the page cache left no record of the writes that it missed](bugs/cached-incomplete-read.md)
 - [A clock jump gave every machine a certificate that was not yet valid](bugs/certificates-of-a-clock-jump.md)
+- [A second site could not revoke the certificates of the first](bugs/certificates-of-an-earlier-site.md)
 - [A mount kept the duration of its first lease](bugs/changed-lease-duration.md)
 - [Strict and stale listings showed deleted keys](bugs/checked-listing-showed-deleted-keys.md)
 - [The checker excused what the contract does not](bugs/checker-exemptions.md)
@@ -408,7 +409,9 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [An NFS close hid the loss of an edit](bugs/nfs-close-hid-a-lost-edit.md)
 - [Two clusters looked like one NFS server](bugs/nfs-clusters-looked-like-one-server.md)
 - [An NFS lock request that failed had effects](bugs/nfs-failed-lock-had-effects.md)
+- [An NFS holder that had changed its user was not fenced](bugs/nfs-holder-changed-its-user.md)
 - [An NFS lock holder lost its write after it had emptied its file by name](bugs/nfs-holder-lost-its-write-after-a-truncation.md)
+- [An NFS holder used the size from before its lock](bugs/nfs-holder-used-its-cached-size.md)
 - [An NFS host that returned before its takeover lost its opens](bugs/nfs-host-returned-before-its-takeover.md)
 - [A late reply gave an NFS lock holder an old size](bugs/nfs-late-reply-restored-an-old-size.md)
 - [An NFS listing ended early after a takeover](bugs/nfs-listing-ended-early.md)
@@ -420,6 +423,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [The end of an NFS overwrite was appended to another host's rewrite](bugs/nfs-overwrite-passed-for-an-append.md)
 - [The NFS differences that stay, and their traces](bugs/nfs-programs-with-equal-requests.md)
 - [Read-write opens with `O_TRUNC` were published in part, or mixed](bugs/nfs-read-write-rewrites.md)
+- [A rotation by copy and truncation lost the unflushed line of an NFS logger](bugs/nfs-rotation-lost-an-unflushed-line.md)
 - [An NFS takeover changed the result of a call](bugs/nfs-takeover-changed-answers.md)
 - [After a takeover, the unlock of an NFS holder published nothing](bugs/nfs-takeover-skipped-a-publication.md)
 - [The creator of an NFS temporary file read it as empty after its child had filled it](bugs/nfs-temporary-file-stayed-empty.md)
@@ -504,6 +508,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [`recover` brought deleted files back](bugs/recovery-repeats-exports.md)
 - [`recover` omitted losses from its report](bugs/recovery-report.md)
 - [`recover` split a directory rename after lost pages, and named nothing](bugs/recovery-split-a-rename.md)
+- [`recover` suggested that a slow gateway was lost](bugs/recovery-took-a-slow-handshake-for-a-loss.md)
 - [One marker made `recover` run without end on SeaweedFS](bugs/recovery-with-refused-condition.md)
 - [A directory that was created again gave ENOENT](bugs/recreated-directory.md)
 - [A large file that was recreated faster than it uploaded never reached the bucket](bugs/recreated-large-file.md)
@@ -665,6 +670,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [The tools missed an NFS truncation, an empty file, and a lost draft](bugs/tools-missed-drafts-without-bytes.md)
 - [A former owner could still set a file's times](bugs/touch-by-former-owner.md)
 - [A touch during a write hid the save from pollers](bugs/touch-during-write.md)
+- [A transfer to a wider or narrower prefix opened a private tree](bugs/transfer-to-another-prefix.md)
 - [Two threads published half of each rewrite](bugs/two-rewrites-by-one-process.md)
 - [One unanswered delete restored earlier uploads](bugs/unanswered-delete-restored-uploads.md)
 - [One key that the store did not serve stalled the reads of all others](bugs/unanswered-downloads-held-the-budget.md)

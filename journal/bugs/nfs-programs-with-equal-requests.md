@@ -13,14 +13,13 @@
 | A holder locks through a second open | Another process does | LOCK and LOCK with two owners | They exclude each other |
 | A holder writes `99\n` after `: >pid` | It writes `99\n4\n` | WRITE `99\n4\n` | `EIO` and a copy |
 | A fenced holder closes beside an idle open | It stays | None | The user stays fenced |
-| A holder writes after `setuid` | Another user writes | LOCK, OPEN, WRITE, CLOSE | Only the locker's user is fenced |
+| A holder writes after `setuid` | Another user writes | LOCK, OPEN, WRITE, CLOSE | A lock of root [fences every user](nfs-holder-changed-its-user.md), and any other its own |
 | A writer closes | It is killed | OPEN, WRITE, CLOSE | Published |
 
 | Attempt | Result |
 |---|---|
 | A view for each read-only open | Built. A lock no longer tore another reader, but the second read-only SQLite connection of a process read the value 1 instead of 2 under their common lock. `TestReadOnlyConnectionsOfOneProcessFollowOneLock` keeps that. |
 | No publication at the unlock of another file, and an error for the next holder | Not built. Each program that edits an open file under a lock file would give the other hosts `EIO` until it exits. |
-| A lost lock of root fences every user | Not built. One idle daemon would stop all writes of its host without a bound. |
 | A truncation advances a reader that has followed appends | Not built. Read-ahead hides where `cat log \| slow` is, so it would read a mix. The file id must not change, so `tail -F` does not reopen. |
 | A longer wait for a late CLOSE | Not built. Each reader of a file that has just been synced would pay it, and a longer stall would still pass it. |
 | A repeated change of a name is matched without its call id | Not built. A second process's `mkdir` sends the same request, and would get the first one's lock: see `TestRetransmittedMkdirThatHasNotAppliedFails`. Only a client that does not retransmit is affected. |

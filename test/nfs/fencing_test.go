@@ -96,3 +96,26 @@ func TestAnotherGatewayFencesEachUserThatHasLostALockOrAnExclusiveName(t *testin
 			write_file("data", "unfenced")`)
 	}
 }
+
+// A daemon locks as root, and then changes its user.
+func TestLostLockOfRootFencesEveryUser(t *testing.T) {
+	for name, gatewayIndex := range map[string]int{"same gateway": 0, "another gateway": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.writeFile("lock", "")
+			f.writeFile("data", "old")
+			h := f.mountHost(0)
+			h.runSource(`lock = os.open("lock", os.O_RDWR); fcntl.flock(lock, fcntl.LOCK_EX); set_user(1000)`)
+			h.SetTarget("")
+			require.NoError(t, unix.Flock(int(f.openFile("lock").Fd()), unix.LOCK_EX))
+			f.writeFile("data", "successor")
+			h.SetTarget(f.cluster.Info.NFSAddresses[gatewayIndex])
+			h.runSource(`
+		assert_equal(get_errno(write_file, "data", "stale"), "EIO")
+		assert_equal(get_errno(os.unlink, "data"), "EIO")
+		assert_equal(read_file("data"), "successor")
+		get_errno(os.close, lock)
+		write_file("data", "unfenced")`)
+		})
+	}
+}

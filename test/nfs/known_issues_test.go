@@ -113,17 +113,6 @@ func TestCloseOfAChildPublishesATemporaryFile(t *testing.T) {
 	devclustertest.ExpectViolation(t, "close beside the creator", f.checkContent("temporary", "new"))
 }
 
-func TestLoggerFollowsARotationIfItsHostHasReadTheLogAtAnotherGateway(t *testing.T) {
-	f := newFixture(t)
-	f.writeFile("log", "old,")
-	h := f.mountHost(0)
-	h.runSource(defineOpens + `
-		read_file("log")`)
-	h.SetTarget(f.cluster.Info.NFSAddresses[1])
-	h.runSource(`log = open_log("log"); write_file("log", "header,")`)
-	devclustertest.ExpectViolation(t, "cached log after a takeover", h.checkSource(`write_synced(log, b"a,")`))
-}
-
 func TestProcessDoesNotExcludeItselfThroughASecondOpen(t *testing.T) {
 	f := newFixture(t)
 	f.writeFile("report", "old")
@@ -190,13 +179,29 @@ func TestFenceEndsWithTheCloseOfTheHolderBesideAnIdleOpen(t *testing.T) {
 	devclustertest.ExpectViolation(t, "fence beside an idle open", h.checkSource(`write_file("data", "new")`))
 }
 
-func TestHolderThatHasDroppedItsPrivilegesIsFenced(t *testing.T) {
+// sudo makes such a child of an unprivileged holder.
+func TestHolderThatHasGainedPrivilegesIsFenced(t *testing.T) {
 	f := newFixture(t)
 	f.writeFile("lock", "1")
 	h := f.mountHost(1)
+	h.runSource(`os.seteuid(1000)`)
 	h.loseLock()
 	devclustertest.ExpectViolation(t, "holder under another user",
-		h.checkSource(`set_user(1000); assert_equal(get_errno(write_file, "data", "stale"), "EIO")`))
+		h.checkSource(`os.seteuid(0); assert_equal(get_errno(write_file, "data", "stale"), "EIO")`))
+}
+
+// Linux sends no request between the grant and a cached write, and accepts no smaller size while it has that page.
+func TestHolderThatWritesFirstFindsTheEndOfAShortenedFile(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("table", string(make([]byte, 5000)))
+	h := f.mountHost(0)
+	h.runSource(`table = os.open("table", os.O_RDWR)`)
+	require.NoError(t, os.Truncate(f.getPath("table"), 8))
+	size := h.runSource(`
+		fcntl.lockf(table, fcntl.LOCK_EX)
+		os.write(table, b"header")
+		print(os.lseek(table, 0, os.SEEK_END))`)
+	devclustertest.ExpectViolation(t, "size after a first write", compareContent("8", []byte(size), nil))
 }
 
 // The host writes the file. A second process opens it and a third looks it up, while the first one stalls.
@@ -232,15 +237,12 @@ func (f *fixture) findViolation(content string, checkFile func(name string) erro
 	return violation
 }
 
-// cp and logrotate call stat before they copy, which flushes the logger's page if the lookup returns its handle.
-func TestCopyAndTruncationAfterAReadKeepAnUnsyncedLine(t *testing.T) {
-	f := newFixture(t)
-	h := f.mountHost(1)
-	violation := f.findViolation("old,", func(name string) error {
-		copied := h.runSource(defineOpens + fmt.Sprintf(`
+// rotateLog copies and truncates the file name, which has "old,", between two lines of the descriptor log that prelude
+// opens. It fails unless the copy and the file have every line.
+func (h *host) rotateLog(name, prelude string) error {
+	copied := h.runSource(defineOpens + fmt.Sprintf(`
 		name = %q
-		read_file(name)
-		log = open_log(name)
+		%s
 		os.write(log, b"before,")
 		os.stat(name)
 		print(read_file(name))
@@ -248,10 +250,17 @@ func TestCopyAndTruncationAfterAReadKeepAnUnsyncedLine(t *testing.T) {
 		os.ftruncate(truncator, 0)
 		os.close(truncator)
 		write_synced(log, b"after,")
-		os.close(log)`, name))
-		remaining, err := os.ReadFile(f.getPath(name))
-		require.NoError(t, err)
-		return compareContent("old,before,after,", append([]byte(copied), remaining...), nil)
+		os.close(log)`, name, prelude))
+	remaining, err := os.ReadFile(h.fixture.getPath(name))
+	require.NoError(h.fixture, err)
+	return compareContent("old,before,after,", append([]byte(copied), remaining...), nil)
+}
+
+func TestCopyAndTruncationJustAfterAReadBesideTheLoggerKeepAnUnsyncedLine(t *testing.T) {
+	f := newFixture(t)
+	h := f.mountHost(1)
+	violation := f.findViolation("old,", func(name string) error {
+		return h.rotateLog(name, `log = open_log(name); read_file(name)`)
 	})
 	devclustertest.ExpectViolation(t, "copy and truncation after a read", violation)
 }

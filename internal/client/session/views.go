@@ -66,6 +66,14 @@ func (f *File) GetNewestStat() model.Stat {
 	return f.handle.inode.newest
 }
 
+// RecordOtherOpen follows a write beside an open that has no File of its own. The saver then does not count as having
+// read the write.
+func (f *File) RecordOtherOpen() {
+	f.session.mutex.Lock()
+	defer f.session.mutex.Unlock()
+	f.handle.authors.hadOtherOpen = true
+}
+
 // HasCopy reports whether f saves to a conflict copy.
 func (f *File) HasCopy() bool {
 	f.session.mutex.Lock()

@@ -120,6 +120,15 @@ func getChangeAttribute(stat *model.Stat) uint64 {
 	return xxhash.Sum64(fields)
 }
 
+// getChangeMask makes the host drop the pages that it has read when it opens their handle write-only. The first append
+// would otherwise come with the start of a cached page, and so equal an overwrite: see isLosingOverwrite.
+func (c *client) getChangeMask(handle fileHandle) uint64 {
+	if v := c.findView(handle); v != nil && v.getMode() == writeMode {
+		return 1
+	}
+	return 0
+}
+
 func (c *compound) getAttributes(requested bitmap) error {
 	if requested.overlaps(writeOnlyAttributes) {
 		return errInvalid
@@ -197,7 +206,7 @@ func (c *compound) appendAttribute(reply *oncrpc.Buffer, target *object, number 
 	case nfsv4.FATTR4_TYPE:
 		reply.AppendUint32(uint32(typeByKind[stat.Kind]))
 	case nfsv4.FATTR4_CHANGE:
-		reply.AppendUint64(getChangeAttribute(stat))
+		reply.AppendUint64(getChangeAttribute(stat) ^ c.client.getChangeMask(target.handle))
 	case nfsv4.FATTR4_SIZE, nfsv4.FATTR4_SPACE_USED:
 		reply.AppendUint64(stat.Size)
 	case nfsv4.FATTR4_FILEHANDLE:

@@ -83,8 +83,6 @@ type client struct {
 	lastListing          atomic.Pointer[sortedListing]
 	// longNames has the names that do not fit their file handles.
 	longNames *boundedMap[fileHandle, string]
-	// readHandles has those of ended views whose pages the host can have cached.
-	readHandles *boundedMap[fileHandle, struct{}]
 
 	// redirects has keys with only a location, and keys with only an inode. Additions require mutex.
 	redirects *boundedMap[model.FileRef, *redirect]
@@ -217,7 +215,6 @@ func (c *compound) registerClient(arguments *nfsv4.ExchangeId4args) (found *clie
 		openers:           newBoundedMap[openerKey, user](maxOpenerCount),
 		directories:       newBoundedMap[model.InodeID, knownDirectory](maxKnownDirectoryCount),
 		redirects:         newBoundedMap[model.FileRef, *redirect](maxRedirectCount),
-		readHandles:       newBoundedMap[fileHandle, struct{}](maxReadHandleCount),
 		longNames:         newBoundedMap[fileHandle, string](maxLongNameCount),
 	}
 	found.creationSequence = uint32(makeRandomID())

@@ -50,6 +50,8 @@ type compound struct {
 	current, saved object
 	// hasLookup means that a LOOKUP has set the current file handle.
 	hasLookup bool
+	// hasWrite means that the request has a WRITE.
+	hasWrite bool
 	// endsLastLock is set during the publication for an unlock that leaves its view without a lock.
 	endsLastLock bool
 	// hasLockStateID means that the current change of content names a lock instead of an open.

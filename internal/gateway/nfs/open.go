@@ -37,8 +37,8 @@ type openState struct {
 	// hasChanged means that the open has created the file or changed its content since the last publication.
 	hasChanged bool
 	locks      []*lockState
-	// hasLostLock means that it counts in client.lostLockCounts.
-	hasLostLock  bool
+	// fencedUIDs has the keys under which it counts in client.lostLockCounts.
+	fencedUIDs   []uint32
 	reservations []*namespace.Reservation
 }
 
@@ -257,10 +257,6 @@ func (c *openCall) openExisting(location model.Location) error {
 		added.handle.viewNumber = emptyRewriteFlag
 	}
 	added.handle = numberHandle(file.views, added.handle)
-	for c.client.isCachedForWriter(added.handle, c.mode) {
-		added.handle.viewNumber++
-		added.handle = numberHandle(file.views, added.handle)
-	}
 	return c.finishOpen(file, added, opened, c.truncates())
 }
 
@@ -362,8 +358,7 @@ func (c *openCall) openHandle() error {
 		// The client can be resuming a view whose committed writes have become a conflict copy.
 		return c.redirectOpen()
 	case c.isReopen: // The root of a bind mount keeps its handle across revisions.
-	case file.findJoinedView(c, false, newest) != nil, !c.canStartFrom(newest), c.mode.hasWrite() && newest.Size == 0,
-		c.client.isCachedForWriter(handle, c.mode):
+	case file.findJoinedView(c, false, newest) != nil, !c.canStartFrom(newest), c.mode.hasWrite() && newest.Size == 0:
 		return c.redirectOpen()
 	}
 	opened, err := c.openEntry(location, &entry)
@@ -536,13 +531,10 @@ func (c *compound) closeFile(id nfsv4.Stateid4) error {
 		opened.Close()
 	}
 	c.client.removeState(open.state)
-	c.client.setLostLock(open, false)
+	c.client.endLostClaims(open)
 	v := open.view
 	v.opens = slices.DeleteFunc(v.opens, func(other *openState) bool { return other == open })
 	if len(v.opens) == 0 {
-		if v.readTime.Load() != 0 {
-			c.client.readHandles.setValue(v.handle, struct{}{})
-		}
 		c.client.forgetDraft(v)
 		c.client.setViews(file,
 			slices.DeleteFunc(slices.Clone(file.views), func(other *view) bool { return other == v }))

@@ -41,6 +41,9 @@ func (e *export) mapUser(credentials *oncrpc.Credentials) user {
 	return user{mapID(credentials.UID), mapID(credentials.GID), credentials.GroupIDs}
 }
 
+// getRootUID returns the uid that the requests of root have after squashing.
+func (e *export) getRootUID() uint32 { return e.mapUser(&oncrpc.Credentials{}).uid }
+
 // getCaller makes each user one actor, because the protocol names no process.
 func (u *user) getCaller() session.Caller {
 	return session.Caller{Actor: session.ActorID(model.MakeUser(u.uid)), User: model.MakeUser(u.uid), Group: u.gid}
@@ -151,15 +154,16 @@ func (c *compound) describeAccess(requested uint32) error {
 }
 
 // frontEnd is the session.FrontEnd of a host whose actors are its users.
-type frontEnd struct{}
+type frontEnd struct{ root session.ActorID }
 
 func (frontEnd) ListAncestors(session.ActorID) []session.ActorID { return nil }
 
 // IsKilled is false because the kernel of a client closes the files of a killed process like any others.
 func (frontEnd) IsKilled(session.Caller) bool { return false }
 
-func (frontEnd) MayActFor(actor session.ActorID, claim session.Claim) bool {
-	return actor == claim.Locker || claim.Locker == 0 && actor == claim.Opener
+// MayActFor is true for every user after a lock of root, whose process can have become any of them.
+func (f frontEnd) MayActFor(actor session.ActorID, claim session.Claim) bool {
+	return actor == claim.Locker || claim.Locker == f.root || claim.Locker == 0 && actor == claim.Opener
 }
 
 func (frontEnd) SelectInheritedClaims(session.ActorID, []session.Claim) []session.Claim { return nil }

@@ -3,6 +3,7 @@ package nfs
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
@@ -22,6 +23,7 @@ import (
 //     view is unverified: it fails each read and write until a lock, which makes the host drop its pages.
 //   - A view that cannot be continued is lost, and fails each use. Its committed writes are in a conflict copy.
 //   - A lock that the lease does not have is refused, and its user can change nothing until it closes that open.
+//     If that is root, no user can.
 
 // restoredSequence is the draft.sequence of a restored draft, which can follow any lock.
 const restoredSequence = math.MaxUint64
@@ -112,7 +114,7 @@ func (c *openCall) fenceCreator(file *openFile) {
 		return
 	}
 	for _, open := range v.opens {
-		c.client.setLostLock(open, true)
+		c.client.addLostClaim(open, open.uid)
 	}
 }
 
@@ -239,7 +241,7 @@ func (c *compound) reclaimLock(l *lockState, lock model.Lock) error {
 	}
 	// Under a later lease the core would have granted a lock that another host can have had meanwhile.
 	if err != nil || t.lease.IsFenced() {
-		c.client.setLostLock(l.open, true)
+		c.client.addLostClaim(l.open, c.client.getLockScope(l.open.uid))
 		t.recordRefusal(v.handle.inode)
 		return errReclaimBad
 	}
@@ -292,27 +294,45 @@ func (c *compound) restoreLocks(l *lockState, parts []model.Lock) error {
 	return nil
 }
 
-func (c *client) setLostLock(open *openState, hasLostLock bool) {
-	if open.hasLostLock == hasLostLock {
+// everyUser is the key of client.lostLockCounts that fences all users. No request has this uid.
+const everyUser = math.MaxUint32
+
+// getLockScope returns the users that a lost lock of uid fences. A process of root can have become any user.
+func (c *client) getLockScope(uid uint32) uint32 {
+	if uid == c.export.getRootUID() {
+		return everyUser
+	}
+	return uid
+}
+
+// addLostClaim fences uid until the close of open. It requires the mutex of the openFile, as does endLostClaims.
+func (c *client) addLostClaim(open *openState, uid uint32) {
+	if slices.Contains(open.fencedUIDs, uid) {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	open.hasLostLock = hasLostLock
-	if hasLostLock {
-		c.lostLockCounts[open.uid]++
-	} else if c.lostLockCounts[open.uid] > 1 {
-		c.lostLockCounts[open.uid]--
-	} else {
-		delete(c.lostLockCounts, open.uid)
-	}
+	open.fencedUIDs = append(open.fencedUIDs, uid)
+	c.lostLockCounts[uid]++
 }
 
-// checkReclaimedLocks fails while uid has an open whose lock it could not reclaim.
+func (c *client) endLostClaims(open *openState) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, uid := range open.fencedUIDs {
+		c.lostLockCounts[uid]--
+		if c.lostLockCounts[uid] == 0 {
+			delete(c.lostLockCounts, uid)
+		}
+	}
+	open.fencedUIDs = nil
+}
+
+// checkReclaimedLocks fails while an open whose lock could not be reclaimed fences uid.
 func (c *client) checkReclaimedLocks(uid uint32) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.lostLockCounts[uid] > 0 {
+	if c.lostLockCounts[uid] > 0 || c.lostLockCounts[everyUser] > 0 {
 		return remote.ErrLockLost
 	}
 	return nil

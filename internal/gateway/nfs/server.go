@@ -229,7 +229,8 @@ func (s *Server) connectHost(ctx context.Context, c *client, hasContinued bool) 
 	config.Claim = &protocol.HostClaim{
 		Key: xxhash.Sum64String(c.owner.name), Boot: binary.BigEndian.Uint64(c.verifier[:]), Claimant: c.instanceID,
 	}
-	core, err := session.Connect(connectCtx, router, mux, config, frontEnd{})
+	root := &user{uid: c.export.getRootUID()}
+	core, err := session.Connect(connectCtx, router, mux, config, frontEnd{root.getCaller().Actor})
 	if err != nil {
 		router.Close()
 		return err

@@ -143,12 +143,17 @@ func (c *compound) prepareTimeChange(change *attributeChange) error {
 	}
 	file := c.client.lockFile(handle.inode)
 	defer c.client.unlockFile(file)
+	// Linux omits the size from an ftruncate to the size that it has cached, also if a lock has made that invalid.
+	mayBeResize := change.mask == protocol.SetModifyTime && !change.hasExplicitTime
 	switch v := findView(file.views, handle); {
 	case v == nil && change.hasExplicitTime:
 		return c.redirectToWriter()
 	case v == nil || v.file == nil:
-	case change.mask == protocol.SetModifyTime && !change.hasExplicitTime && v.hasUnmatchedResize():
-		// This is an ftruncate to the size that the host has cached. After that of resizeLog it shows a second rewriter.
+	case mayBeResize && v.sizeGate.mayHaveOtherSize(v.file.GetStat().Size):
+		// futimens can send the same request. Without the resize, the writes would mix with the previous content.
+		v.draft.isMixed = v.draft.isMixed || v.isEditing()
+		return errIO
+	case mayBeResize && v.hasUnmatchedResize(): // After the resize of resizeLog it shows a second rewriter.
 		v.draft.isMixed = true
 	case !v.file.GetStatus().HasWrites:
 		v.recordTouch(c.user.uid)

@@ -37,6 +37,32 @@ type sizeGate struct {
 	mutex sync.Mutex
 	// deadline, on clock.Now, opens the gate if the host does not repeat that LOCK.
 	deadline time.Duration
+	// isUnreported means that a grant has changed the size, and that only replies to WRITEs have reported it since.
+	// cachedSize is then the size that the host has without those.
+	isUnreported bool
+	cachedSize   uint64
+}
+
+// recordResize follows a grant that has changed the size from previousSize.
+func (g *sizeGate) recordResize(previousSize uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.isUnreported {
+		g.isUnreported, g.cachedSize = true, previousSize
+	}
+}
+
+func (g *sizeGate) recordWrite(end uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.cachedSize = max(g.cachedSize, end)
+}
+
+// mayHaveOtherSize reports whether the host can still take the size of the view for another than size.
+func (g *sizeGate) mayHaveOtherSize(size uint64) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.isUnreported && g.cachedSize != size
 }
 
 func (g *sizeGate) setDeadline(deadline time.Duration) {
@@ -57,7 +83,7 @@ func (c *compound) reportSize(target *object) bool {
 	if clock.Now() < v.sizeGate.deadline {
 		return false
 	}
-	target.stat = new(v.file.GetStat())
+	target.stat, v.sizeGate.isUnreported = new(v.file.GetStat()), v.sizeGate.isUnreported && c.hasWrite
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	c.slot.reports.sizes = append(c.slot.reports.sizes, sizeReport{v.handle, target.stat.Size})
@@ -105,6 +131,7 @@ func (c *compound) advanceView(l *lockState) error {
 	end := c.prepareAdvance(v)
 	v.sizeGate.setDeadline(clock.Now() + claimTimeout)
 	expected := v.file.GetStat()
+	previousSize := expected.Size
 	if newest := v.file.GetNewestStat(); newest.Revision > expected.Revision {
 		expected = newest
 	}
@@ -112,6 +139,9 @@ func (c *compound) advanceView(l *lockState) error {
 		return errDelay
 	}
 	err := v.file.AdvanceForLock(c.user.getCaller(), &l.advance, v.hasLock())
+	if v.file.GetStat().Size != previousSize {
+		v.sizeGate.recordResize(previousSize)
+	}
 	if end != nil && (v.formerEnd == nil || v.formerEnd.isGranted) {
 		v.formerEnd = end
 	}

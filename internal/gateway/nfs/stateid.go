@@ -41,7 +41,7 @@ type openTable struct {
 	// committedViews has the views whose durable changes an unlock of another file can publish. rewrittenViews has
 	// those with an unpublished rewrite, committed or not.
 	committedViews, rewrittenViews map[*view]struct{}
-	// lostLockCounts has, by uid, the number of opens whose locks the user could not reclaim.
+	// lostLockCounts has, by uid, the number of opens whose lost locks fence that user.
 	lostLockCounts map[uint32]int
 }
 

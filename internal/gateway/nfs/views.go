@@ -190,19 +190,6 @@ func numberHandle(views []*view, handle fileHandle) fileHandle {
 	return handle
 }
 
-// maxReadHandleCount bounds client.readHandles.
-const maxReadHandleCount = 4096
-
-// isCachedForWriter reports whether a write-only open with mode must avoid handle. Its first append would come with the
-// start of a cached page, and so equal an overwrite: see isLosingOverwrite.
-func (c *client) isCachedForWriter(handle fileHandle, mode openMode) bool {
-	if mode != writeMode {
-		return false
-	}
-	_, isCached := c.readHandles.findValue(handle)
-	return isCached
-}
-
 // lockFile returns the openFile of inode with its mutex, which unlockFile releases.
 func (c *client) lockFile(inode model.InodeID) *openFile {
 	c.mutex.Lock()

@@ -227,6 +227,8 @@ func (c *compound) writeFile(arguments *nfsv4.Write4args) error {
 	}
 	verifier, stability := c.client.getWriteVerifier(), nfsv4.UNSTABLE4
 	err := c.changeContent(arguments.Stateid, func(v *view, open *openState) error {
+		c.hasWrite = true
+		v.sizeGate.recordWrite(arguments.Offset + uint64(len(arguments.Data)))
 		err := c.writeView(v, open, arguments.Data, arguments.Offset)
 		if err != nil || arguments.Stable == nfsv4.UNSTABLE4 {
 			return err
@@ -269,6 +271,9 @@ func (c *compound) writeView(v *view, open *openState, data []byte, offset uint6
 		d.isEdit, d.isRewrite, d.isOpenRewrite, v.usage.mayBeRewrite = true, true, true, false
 	}
 	err = v.file.WriteAt(c.user.getCaller(), data, offset)
+	if v.countWriters() > 1 { // The flush can be that of a truncation through the other descriptor.
+		v.file.RecordOtherOpen()
+	}
 	if offset < d.savedSize {
 		c.recordOverwrite(v, open)
 	} else {
