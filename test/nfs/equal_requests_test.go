@@ -76,6 +76,27 @@ var programPairsByName = map[string]programPair{
 		first:   []string{`0 fcntl.flock(open_log("lock"), fcntl.LOCK_EX)`, `0 set_user(1000); write_file("f", "new")`},
 		second:  []string{`0 fcntl.flock(open_log("lock"), fcntl.LOCK_EX)`, `1 set_user(1000); write_file("f", "new")`},
 	},
+	"close of the child that fills a temporary file, or its fsync": {
+		first: []string{`0 t = os.open("t", os.O_RDWR | os.O_CREAT | os.O_EXCL)`, `1 write_file("t", "half")`},
+		second: []string{`0 t = os.open("t", os.O_RDWR | os.O_CREAT | os.O_EXCL)`,
+			`1 write_synced(open_rewrite("t"), b"half")`},
+	},
+	"closed truncation beside an idle open, or a rewrite with cached writes": {
+		content: "old",
+		first:   []string{`0 idle = os.open("f", os.O_RDWR)`, `1 open("f", "w+").close()`},
+		second:  []string{`0 idle = os.open("f", os.O_RDWR)`, `1 f = open("f", "w+"); os.write(f.fileno(), b"half")`},
+	},
+	"rewrite by the holder, or by a job that has yet to lock": {
+		content: "old",
+		first:   []string{`0 fcntl.flock(open_log("lock"), fcntl.LOCK_EX)`, `0 open_rewrite("f")`},
+		second:  []string{`0 fcntl.flock(open_log("lock"), fcntl.LOCK_EX)`, `1 open_rewrite("f")`},
+	},
+	"ftruncate to the cached size, or futimens": {
+		content: "old",
+		first:   []string{`0 os.ftruncate(os.open("f", os.O_RDWR), 3)`},
+		second: []string{`0 import ctypes; times = (ctypes.c_long * 4)(0, (1 << 30) - 2, 0, (1 << 30) - 1)`,
+			`0 ctypes.CDLL(None).futimens(os.open("f", os.O_RDWR), times)`},
+	},
 	"close, or kill": {
 		content: "old",
 		first:   []string{`0 run_shell("exec >f; printf half")`},

@@ -69,18 +69,26 @@ func TestOpenWaitsForACloseThatTheNetworkDelays(t *testing.T) {
 	}
 }
 
-// holdClose writes "new" to name, and returns once the link of h holds the CLOSE.
+// holdClose writes "new" to name, which has "old", and returns once the link of h holds the CLOSE. It starts again if
+// the host can have answered the callback that follows the commit by a quarter of the lease, which ends the wait.
 func (h *host) holdClose(name string) (awaitClose func() string) {
-	h.runSource(fmt.Sprintf(`
-		report = os.open(%q, os.O_WRONLY)
-		os.write(report, b"new")
-		os.fsync(report)`, name))
-	// The encoding is that of CLOSE with its unused sequence number, and the start of the stateid of a first open.
-	// A file handle can have the same bytes, so the commit precedes the marker.
-	isHeld := h.PauseAt([]byte{0, 0, 0, byte(nfsv4.OP_CLOSE), 0, 0, 0, 0, 0, 0, 0, 1})
-	awaitClose = h.startSource(`os.close(report)`)
-	<-isHeld
-	return awaitClose
+	const minCallbackDelay = 5 * time.Second / 4
+	for deadline := time.Now().Add(timeout); ; h.fixture.writeFile(name, "old") {
+		h.runSource(fmt.Sprintf(`report = os.open(%q, os.O_WRONLY); os.write(report, b"new")`, name))
+		startTime := time.Now()
+		h.runSource(`os.fsync(report)`)
+		// The encoding is that of CLOSE with its unused sequence number, and the start of the stateid of a first open.
+		// A file handle can have the same bytes, so the commit precedes the marker.
+		isHeld := h.PauseAt([]byte{0, 0, 0, byte(nfsv4.OP_CLOSE), 0, 0, 0, 0, 0, 0, 0, 1})
+		awaitClose = h.startSource(`os.close(report)`)
+		<-isHeld
+		if time.Since(startTime) < minCallbackDelay {
+			return awaitClose
+		}
+		require.True(h.fixture, time.Now().Before(deadline), "no CLOSE has followed its commit within %v", minCallbackDelay)
+		h.Resume()
+		awaitClose()
+	}
 }
 
 // findLeaderIndex returns the index of the gateway that leads the shard of the directory of f.

@@ -97,6 +97,34 @@ func TestNextHolderDoesNotReadAnEmptyFileBeforeItsUnflushedRewrite(t *testing.T)
 		assert get_errno(read_file, "report") or read_file("report") == "new"`))
 }
 
+func TestNextHolderReadsATruncationThatWasClosedBesideAnIdleOpen(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("lock", "")
+	f.writeFile("spool", "old")
+	f.mountHost(0).runSource(`
+		idle, lock = os.open("spool", os.O_RDWR), os.open("lock", os.O_RDWR)
+		fcntl.flock(lock, fcntl.LOCK_EX)
+		open("spool", "w+").close()
+		fcntl.flock(lock, fcntl.LOCK_UN)`)
+	devclustertest.ExpectViolation(t, "closed truncation beside an idle open", f.mountHost(1).checkSource(`
+		fcntl.flock(os.open("lock", os.O_RDWR), fcntl.LOCK_EX)
+		assert_equal(read_file("spool"), "")`))
+}
+
+func TestJobOpensAnOutputThatItHasBegunDuringTheLockOfAnotherProcess(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("lock", "")
+	f.writeFile("out", "old")
+	job := f.mountHost(2)
+	holder := job.startProcess()
+	holder.runSource(`lock = os.open("lock", os.O_RDWR); fcntl.flock(lock, fcntl.LOCK_EX)`)
+	job.runSource(defineOpens + `
+		out = open_rewrite("out")`)
+	holder.runSource(`os.close(lock)`)
+	job.runSource(`fcntl.flock(os.open("lock", os.O_RDWR), fcntl.LOCK_EX)`)
+	devclustertest.ExpectViolation(t, "own output under a lock", job.checkSource(`read_file("out")`))
+}
+
 func TestReadWriteRewriteOfAnEmptyFileWithoutCreateIsPublishedWhole(t *testing.T) {
 	f := newFixture(t)
 	f.writeFile("report", "")
