@@ -134,12 +134,17 @@ class Program:
         os.close(descriptor)
 
     def read_report(self):
+        earlier_time = os.stat("report").st_mtime_ns if self.is_interrupted else None
+        descriptor = os.open("report", os.O_RDONLY)
         try:
-            records = parse_records(read_bytes("report"))
-        except OSError as error:  # A takeover cannot continue a new open of a file that has been replaced.
-            if self.is_interrupted and error.errno in (errno.EIO, errno.ESTALE):
+            with open(descriptor, "rb", closefd=False) as file:
+                records = parse_records(file.read())
+        except OSError as error:  # TestNewOpenOfAReplacedFileSurvivesATakeover has this known issue.
+            if self.is_interrupted and error.errno == errno.EIO and os.stat("report").st_mtime_ns != earlier_time:
                 return
             raise
+        finally:
+            os.close(descriptor)
         assert len(records) == 1, f"the report has the records {records}"
 
     def append_through_logger(self, data):

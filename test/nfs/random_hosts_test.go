@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -32,8 +33,11 @@ var (
 			"append_to_host_log,edit_host_log,increment_under_range_lock",
 		"the methods of random_hosts.py from which those steps are drawn")
 	hostsInterrupt = flag.Bool("hosts-interrupt", false, "also move the NFS hosts while their programs run")
+	hostsMoveCount = flag.Int("hosts-moves", 1, "the number of those moves in a round")
 	hostsKill      = flag.Bool("hosts-kill", false, "kill the gateway from which a host moves")
 )
+
+const maxMoveInterval = 500 * time.Millisecond
 
 // Four processes of two users on each of two NFS hosts, a FUSE host and an object client share files. No revision may
 // be a mix, no synced record may be lost, and a process's own file must equal a local one.
@@ -83,7 +87,8 @@ func (f *fixture) runRandomPrograms(seed int) {
 		program = Program("fuse%d", "fuse", %d, %q)
 		%s
 		print(program.format_result(), file=open(%q, "a"))`, round, seed, f.TempDir(), steps, resultPath))
-		if *hostsInterrupt {
+		for index := 0; *hostsInterrupt && index < *hostsMoveCount; index++ {
+			time.Sleep(rand.N(time.Duration(min(index, 1))*maxMoveInterval + 1))
 			moveHost()
 		}
 		for _, await := range awaits {

@@ -81,6 +81,26 @@ func TestTakeoverFinishesACloseBesideAnotherUsersOpen(t *testing.T) {
 	f.requireContent("report", "new")
 }
 
+// The user keeps a write-only descriptor, so the close is an OPEN_DOWNGRADE, which Linux does not repeat.
+func TestTakeoverFinishesACloseBesideALogger(t *testing.T) {
+	downgradeMarker := []byte{0, 0, 0, byte(nfsv4.OP_OPEN_DOWNGRADE), 0, 0, 0, 2} // with the stateid of two opens
+	for _, test := range []struct{ edit, expected string }{
+		{`os.ftruncate(editor, 0)`, ""}, {`write_synced(editor, b"OLD")`, "OLD,a,"},
+	} {
+		t.Run(test.edit, func(t *testing.T) {
+			f, h := newLogFixture(t)
+			h.runSource(`editor = os.open("log", os.O_RDWR); ` + test.edit)
+			h.SetTarget(f.cluster.Info.NFSAddresses[1])
+			h.runSource(`os.stat("log")`)
+			f.requireContent("log", "old,a,")
+			h.interruptRequest(`os.close(editor); os.stat("log")`, downgradeMarker, 2)
+			f.requireContent("log", test.expected)
+			h.runSource(`write_synced(log, b"b,")`)
+			f.requireContent("log", test.expected+"b,")
+		})
+	}
+}
+
 // reclaimFile ends the takeover of client, which reclaims the open of file and no lock.
 func (f *fixture) reclaimFile(client *nfsclient.Client, file *nfsclient.File) *nfsclient.File {
 	f.Helper()

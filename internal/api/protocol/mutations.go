@@ -142,6 +142,9 @@ type SaveRequest struct {
 	PreviousAttributes *model.Attributes
 	// FormerDirectories are set with OnlyRetains and LacksDirectory. They led from the mount's root to the file.
 	FormerDirectories []string
+	// HasReadWriteOpen says, with Stage, that User had the file open for reading and writing on its NFS host. No command
+	// reads it, and it is false in cluster version 4.
+	HasReadWriteOpen bool
 }
 
 // IsDraftOnly reports whether r changes its staged draft and not the file.

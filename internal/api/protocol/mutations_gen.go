@@ -1455,8 +1455,8 @@ func (z *RenameRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 49
-	o = append(o, 0xdc, 0x0, 0x31)
+	// array header, size 50
+	o = append(o, 0xdc, 0x0, 0x32)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1630,6 +1630,7 @@ func (z *SaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0004 := range z.FormerDirectories {
 		o = msgp.AppendString(o, z.FormerDirectories[za0004])
 	}
+	o = msgp.AppendBool(o, z.HasReadWriteOpen)
 	return
 }
 
@@ -2216,6 +2217,14 @@ func (z *SaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasReadWriteOpen, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasReadWriteOpen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2292,6 +2301,7 @@ func (z *SaveRequest) Msgsize() (s int) {
 	for za0004 := range z.FormerDirectories {
 		s += msgp.StringPrefixSize + len(z.FormerDirectories[za0004])
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -24,10 +24,11 @@ func (f *File) SetDraftLabel(label uint64) {
 }
 
 // SetDraftAuthor makes author the User of the next saves of f, instead of its first opener. 0 stands for several users.
-func (f *File) SetDraftAuthor(author model.User) {
+// hasReadWriteOpen is that of protocol.SaveRequest.
+func (f *File) SetDraftAuthor(author model.User, hasReadWriteOpen bool) {
 	f.session.mutex.Lock()
 	defer f.session.mutex.Unlock()
-	f.handle.user = author
+	f.handle.user, f.handle.hasReadWriteOpen = author, hasReadWriteOpen
 }
 
 // HasLabel reports whether draftID is that of a File with label.
@@ -90,6 +91,7 @@ func (s *Session) restoreHandle(file *inode, remains *Remains, start openStart) 
 	request := &remains.Draft.Request
 	h.recordAuthor(start.caller)
 	h.draftID, h.saving.hasDraft, h.user = request.DraftID, true, request.User
+	h.hasReadWriteOpen = request.HasReadWriteOpen
 	if request.MayStayOpen {
 		h.saving.announcement = &announcement{request.GuardFiles}
 	}

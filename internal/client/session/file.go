@@ -66,6 +66,8 @@ type openHandle struct {
 	isInherited bool
 	// hasAppender is set by File.SetAppender.
 	hasAppender bool
+	// hasReadWriteOpen is set by File.SetDraftAuthor.
+	hasReadWriteOpen bool
 
 	// turn serializes changes, saves and advances. Reads do not take it.
 	turn    turn

@@ -359,6 +359,7 @@ func (h *openHandle) newSaveRequest(options *saveOptions, needsBase bool) *proto
 		request.PreviousAttributes = new(h.postponed.previous)
 	}
 	request.Stage, request.Provisional = options.mode == stageMode, options.mode == provisionalMode
+	request.HasReadWriteOpen = request.Stage && h.hasReadWriteOpen
 	request.MayStayOpen, request.HasExclusiveName = options.mayStayOpen, options.hasExclusiveName
 	if announced := h.saving.announcement; announced != nil && request.Stage {
 		request.MayStayOpen, request.GuardFiles = true, announced.lockFiles

@@ -202,7 +202,7 @@ func (v *view) restoreDraft(restored *session.File, remains *session.Remains) {
 	if remains.Draft != nil {
 		request := &remains.Draft.Request
 		v.draft.isRewrite, v.draft.author, v.draft.guardFiles = request.IsRewrite, request.User, request.GuardFiles
-		v.draft.wasLocked = request.Locked
+		v.draft.wasLocked, v.draft.hadReadWriteOpen = request.Locked, request.HasReadWriteOpen
 		if request.Locked && version.GetActive() < 5 { // A gateway of that version records the first opener instead.
 			v.draft.author = 0
 		}

@@ -253,12 +253,14 @@ func (c *compound) publishRestoredViews(unlockedFiles, releasedFiles []model.Ino
 	return err
 }
 
-// isClosedByAuthor reports whether no writer of v can have made its draft. It requires the mutex of the openFile, as
-// do the next two methods.
+// isClosedByAuthor reports whether a CLOSE or an OPEN_DOWNGRADE would have published the restored draft of v. It
+// requires the mutex of the openFile, as do the next two methods.
 func (v *view) isClosedByAuthor() bool {
-	return !slices.ContainsFunc(v.opens, func(open *openState) bool {
-		return open.mode.hasWrite() && (v.draft.mayBeWrittenBy(open.uid) || version.GetActive() < 5)
-	})
+	if version.GetActive() < 5 { // A gateway of that version records the first opener as the author.
+		return !v.getMode().hasWrite()
+	}
+	mode := v.getAuthorMode()
+	return !mode.hasWrite() || v.draft.hadReadWriteOpen && mode != readWriteMode
 }
 
 // wasWrittenUnder reports whether the restored draft of v proves that the host has had a lock on one of lockFiles.

@@ -11,6 +11,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/client/session"
+	"duplexfs.dev/duplexfs/internal/platform/version"
 )
 
 // The server cannot tell fsync from the writeback of a half-written file. So COMMIT and stable writes only make the
@@ -50,10 +51,10 @@ type draft struct {
 	// sequence is the client.changeCount of the first change. author has made them all, or is 0.
 	sequence uint64
 	author   model.User
-	// These describe a restored draft: the other files on which its author had an exclusive lock at its last commit, and
-	// whether its view then had a lock.
-	guardFiles []model.InodeID
-	wasLocked  bool
+	// These describe a restored draft: the other files on which its author had an exclusive lock at its last commit,
+	// whether its view then had a lock, and its author a read-write open.
+	guardFiles                  []model.InodeID
+	wasLocked, hadReadWriteOpen bool
 }
 
 func (d *draft) isPureAppend() bool {
@@ -84,19 +85,31 @@ func (c *client) beginChange(v *view, writer *user) {
 	if v.draft.author != author {
 		v.draft.author = 0
 	}
-	v.file.SetDraftAuthor(v.getStagedAuthor())
+	v.recordAuthor()
 	if writer.uid != 0 {
 		v.file.RecordUnprivilegedWriter(author)
 	}
 	c.setCommitted(v, false)
 }
 
-// getStagedAuthor returns the author that a takeover restores. It is 0 for one without an open, which cannot close.
-func (v *view) getStagedAuthor() model.User {
-	if len(v.opens) > 0 && v.isClosedByAuthor() {
-		return 0
+// recordAuthor gives the next staging of v what a takeover needs to finish the close of its author. One without an open
+// cannot close, and counts as unknown.
+func (v *view) recordAuthor() {
+	author, mode := v.draft.author, v.getAuthorMode()
+	if len(v.opens) > 0 && !mode.hasWrite() {
+		author = 0
 	}
-	return v.draft.author
+	v.file.SetDraftAuthor(author, mode == readWriteMode && version.GetActive() >= 5)
+}
+
+// getAuthorMode is getMode for the opens whose users can have made the draft of v.
+func (v *view) getAuthorMode() (mode openMode) {
+	for _, open := range v.opens {
+		if v.draft.mayBeWrittenBy(open.uid) {
+			mode = max(mode, open.getStrongestMode())
+		}
+	}
+	return mode
 }
 
 // recordRewrite follows a truncation of v to 0 that its open has asked for.
