@@ -104,12 +104,26 @@ func TestImpairedGatewayHandsOverPastAPlannedLeaderWithASlowDisk(t *testing.T) {
 	waitForShardHandover(f, 1)
 }
 
+// delaySyncsUntilHandover delays each sync of a gateway by 50 ms, and waits until it leads no shard. A handover needs
+// the disk to hold up commands most of the time. A busy machine issues too few for that, so the delay then grows, but
+// stays below that of a stalled write.
+func delaySyncsUntilHandover(f *e2e.Fixture, index int) {
+	for _, delay := range []time.Duration{50 * time.Millisecond, 125 * time.Millisecond, 250 * time.Millisecond} {
+		require.NoError(f.T, f.Cluster.Gateways[index].SetDiskFault(disk.Faults{Delay: delay}))
+		for start := time.Now(); time.Since(start) < 15*time.Second; time.Sleep(200 * time.Millisecond) {
+			if f.WaitForClusterStatus(func(*admin.Status) bool { return true }).Nodes[index].LeaderCount == 0 {
+				return
+			}
+		}
+	}
+	waitForShardHandover(f, index)
+}
+
 // Without that mark, the controller returns the shards every 10 s, and each return cancels their exports.
 func TestGatewayWhoseDiskIsSlowWheneverItLeadsIsMarkedSlow(t *testing.T) {
 	f := e2e.StartPrivateCluster(t, devcluster.Config{Hosts: 1, Stores: 1})
 	startLogWrites(f)
-	require.NoError(t, f.Cluster.Gateways[2].SetDiskFault(disk.Faults{Delay: 50 * time.Millisecond}))
-	waitForShardHandover(f, 2)
+	delaySyncsUntilHandover(f, 2)
 	// On a busy machine the gateway can stay too far behind to get any shard back, and then needs no mark.
 	handoverCount, wasLeader, isSlow := 1, false, false
 	for start := time.Now(); !isSlow && time.Since(start) < 2*time.Minute; time.Sleep(200 * time.Millisecond) {

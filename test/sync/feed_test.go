@@ -197,6 +197,14 @@ func waitForStallReport(f *e2e.Fixture, isExpected bool) {
 	})
 }
 
+// blockImportsOfScans leaves each HEAD of busy/scan* unanswered. With control.Hold the store would also keep those that
+// have timed out, and so run out of CPU and descriptors.
+func blockImportsOfScans(f *e2e.Fixture) {
+	f.ApplyToGateways(control.Rule{
+		Action: control.Blackhole, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "busy/scan",
+	})
+}
+
 func TestImportBacklogOfOneDirectoryDelaysNoOther(t *testing.T) {
 	const backlogCount, otherCount = 6000, 10
 	// Each event then needs a HEAD, as that of an overwrite does.
@@ -205,9 +213,7 @@ func TestImportBacklogOfOneDirectoryDelaysNoOther(t *testing.T) {
 	f.Hosts[0].RunScript("mkdir busy other")
 	f.ImportObject("busy/first", "scan")
 	f.ImportObject("other/first", "scan")
-	f.ApplyToGateways(control.Rule{
-		Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "busy/scan",
-	})
+	blockImportsOfScans(f)
 	err := bench.RunParallel(t.Context(), "uploading", 32, backlogCount, func(_, index int) error {
 		_, err := f.Bucket.PutObject(t.Context(), fmt.Sprint("busy/scan", index), []byte("scan"))
 		return err
@@ -234,9 +240,7 @@ func TestOnlyTheDirectoryWithAnImportBacklogChecksTheBucket(t *testing.T) {
 	f.Hosts[0].RunScript(fmt.Sprintf("mkdir busy other; for i in {1..%d}; do echo > other/$i; done", otherCount))
 	f.ImportObject("busy/doc", "old")
 	f.RunTool("sync", f.Directory)
-	f.ApplyToGateways(control.Rule{
-		Action: control.Hold, Operations: []string{"HeadObject"}, KeyPrefix: f.Bucket.Prefix + "busy/scan",
-	})
+	blockImportsOfScans(f)
 	err := bench.RunParallel(t.Context(), "uploading", 32, backlogCount, func(_, index int) error {
 		_, err := f.Bucket.PutObject(t.Context(), fmt.Sprint("busy/scan", index), []byte("scan"))
 		return err
