@@ -40,6 +40,7 @@ func (s *Set) Commit(txn *statemachine.Txn) (hasLocks bool) {
 	}
 	s.storeWaiterPages(txn)
 	if s.held.storePages(txn, s.Record); len(s.Held)+len(s.Pages) > 0 {
+		updateLeaseIndex(txn, s.File.Inode, s.Record)
 		kv.SetRecord(txn, makeLocksKey(s.File.Inode), s.Record)
 		return true
 	}
@@ -67,6 +68,7 @@ func CopyForRename(txn *statemachine.Txn, inode, destination model.InodeID) *Rec
 
 // Delete removes lockSet and its pages from the table.
 func Delete(txn *statemachine.Txn, lockSet *Set) {
+	updateLeaseIndex(txn, lockSet.File.Inode, nil)
 	txn.Delete(makeLocksKey(lockSet.File.Inode))
 	lockSet.Waiters = lockSet.loadQueue()[:0]
 	lockSet.storeWaiterPages(txn)

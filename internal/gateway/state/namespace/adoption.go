@@ -134,7 +134,7 @@ func recordAdoption(txn *statemachine.Txn, request *protocol.LeaseRequest) {
 	lease.AdoptionCount = request.AdoptionCount
 	putLease(txn, lease)
 	txn.Raise(makeLeaseSignal(lease.Epoch))
-	for _, lockSet := range locks.LoadAll(txn) {
+	for _, lockSet := range locks.LoadByLease(txn, lease.Epoch) {
 		if lockSet.Destination == 0 && lockSet.DropWaiters(lease.Epoch) {
 			commitLocks(txn, lockSet)
 		}
@@ -195,7 +195,7 @@ func listInventory(view *statemachine.View, query *InventoryQuery) (*protocol.In
 }
 
 func addLocksAndNames(reader kv.Reader, epoch model.LeaseEpoch, inventory *protocol.Inventory) {
-	for _, lockSet := range locks.LoadAll(reader) {
+	for _, lockSet := range locks.LoadByLease(reader, epoch) {
 		lockSet.VisitLocks(func(lock model.Lock, isWaiting bool) {
 			if lock.Epoch == epoch && !isWaiting {
 				inventory.Locks = append(inventory.Locks, protocol.HeldLock{File: lockSet.File, Lock: lock})

@@ -74,6 +74,7 @@ func acquireLease(txn *statemachine.Txn, request *LeaseRecord) (*LeaseRecord, er
 }
 
 func registerLease(txn *statemachine.Txn, lease *LeaseRecord) {
+	locks.CreateLeaseIndex(txn)
 	putLease(txn, lease)
 	kv.SetUint64(txn, kv.MakeKey(tableRegisteredLease, uint64(lease.Epoch.Home())), lease.Epoch.Counter())
 	txn.Raise(makeLeaseSignal(lease.Epoch))
@@ -101,8 +102,9 @@ func expireLease(txn *statemachine.Txn, request *protocol.LeaseRequest) (*wire.E
 }
 
 func fenceLease(txn *statemachine.Txn, request *protocol.LeaseRequest) {
+	locks.CreateLeaseIndex(txn)
 	lease := GetLease(txn, request.Epoch)
-	for _, lockSet := range locks.LoadAll(txn) {
+	for _, lockSet := range locks.LoadByLease(txn, request.Epoch) {
 		lease.HeldLock = lease.HeldLock || lease.HasDeadlines && lockSet.MayHoldLock(lease.Epoch)
 	}
 	lease.IsFenceLocal = false
@@ -151,7 +153,7 @@ func retireLease(txn *statemachine.Txn, request *FenceOutcome) {
 	for _, location := range listLeaseDependentLocations(txn) {
 		abandonRetiredOverwrite(txn, location)
 	}
-	for _, lockSet := range locks.LoadAll(txn) {
+	for _, lockSet := range locks.LoadByLease(txn, request.Epoch) {
 		if dropRetiredLocks(txn, lockSet) {
 			commitLocks(txn, lockSet)
 		}

@@ -43,7 +43,7 @@ func listLockActivity(view *statemachine.View, _ *wire.Empty) (*LockActivityList
 // dropExpiredLocks returns the lock sets that change, without the locks and waiters of epoch. A set in
 // an unfinished rename is left to the shard that ends up with it.
 func dropExpiredLocks(reader kv.Reader, epoch model.LeaseEpoch) (changed []*locks.Set, heldLock bool) {
-	for _, lockSet := range locks.LoadAll(reader) {
+	for _, lockSet := range locks.LoadByLease(reader, epoch) {
 		hadLock := lockSet.MayHoldLock(epoch)
 		if lockSet.Destination == 0 && lockSet.DropLeases(func(other model.LeaseEpoch) bool { return other == epoch }) {
 			changed, heldLock = append(changed, lockSet), heldLock || hadLock
@@ -60,7 +60,7 @@ func HasLocks(reader kv.Reader, epoch model.LeaseEpoch) bool {
 
 // HasOnlyUncontendedLocks reports whether epoch holds a lock, and no file with a lock or a waiter of it has a waiter.
 func HasOnlyUncontendedLocks(reader kv.Reader, epoch model.LeaseEpoch) (hasLock bool) {
-	for _, lockSet := range locks.LoadAll(reader) {
+	for _, lockSet := range locks.LoadByLease(reader, epoch) {
 		isUsed, hasWaiter := false, false
 		lockSet.VisitLocks(func(lock model.Lock, isWaiting bool) {
 			isUsed, hasWaiter = isUsed || lock.Epoch == epoch, hasWaiter || isWaiting
