@@ -11,7 +11,8 @@ import (
 	"duplexfs.dev/duplexfs/internal/platform/kv"
 )
 
-// A namespace.Correction visits the entries of its directory, and continues in the subdirectories that it changes.
+// A namespace.Correction visits the entries of its directory, and continues in the subdirectories that it changes. A
+// restriction also continues in the others that inherit, because their times do not show the imports below them.
 // What exceeds one command is stored with a cursor. The corrections of one directory reach each entry in their order.
 
 //go:generate go tool msgp -io=false -tests=false
@@ -54,10 +55,16 @@ func applyCorrection(txn *statemachine.Txn, correction *namespace.Correction) {
 	} else if txn.ClusterVersion < 5 {
 		c.remainingCount = math.MaxInt
 	}
+	correction.ConvertTimes(txn.Time)
 	c.startCorrection(correction)
 }
 
 func (c *corrector) startCorrection(correction *namespace.Correction) {
+	if correction.IsDeferred { // The record of the directory can be evicted.
+		correction.ApplyTime = c.txn.Time
+		c.storeCorrection(&PendingCorrection{Correction: *correction})
+		return
+	}
 	directory, err := namespace.LoadDirectory(c.txn, correction.Directory)
 	if err != nil {
 		return
@@ -75,10 +82,14 @@ func (c *corrector) startCorrection(correction *namespace.Correction) {
 		return false
 	})
 	if isQueued || c.remainingCount <= 0 || !c.advanceCorrection(pending) {
-		sequence := kv.Increment(c.txn, []byte{tablePendingCorrection})
-		kv.SetRecord(c.txn, kv.MakeKey(tablePendingCorrection, uint64(directory.ID), sequence), pending)
-		c.txn.Emit(CorrectionStored{})
+		c.storeCorrection(pending)
 	}
+}
+
+func (c *corrector) storeCorrection(pending *PendingCorrection) {
+	sequence := kv.Increment(c.txn, []byte{tablePendingCorrection})
+	kv.SetRecord(c.txn, kv.MakeKey(tablePendingCorrection, uint64(pending.Correction.Directory), sequence), pending)
+	c.txn.Emit(CorrectionStored{})
 }
 
 func advanceCorrections(txn *statemachine.Txn, page *namespace.DirectoryPage) (*namespace.DirectoryPage, error) {
@@ -105,10 +116,16 @@ func advanceCorrections(txn *statemachine.Txn, page *namespace.DirectoryPage) (*
 func (c *corrector) advanceCorrection(pending *PendingCorrection) (isFinished bool) {
 	correction := &pending.Correction
 	var entries []*namespace.Entry
+	var olderDirectories []model.InodeID
+	isRestriction := c.txn.ClusterVersion >= 5 && correction.Current.IsExposedBy(correction.Previous)
 	visitEntry := func(location model.Location, value []byte) bool {
 		stat := namespace.DecodeEntryHeader(value).Stat
-		if stat.PermissionSource == model.PermissionsInherited && stat.ChangeTime >= correction.WriteTime {
+		switch {
+		case stat.PermissionSource != model.PermissionsInherited:
+		case stat.ChangeTime >= correction.WriteTime:
 			entries = append(entries, namespace.DecodeEntry(location, value))
+		case isRestriction && stat.Kind == model.KindDirectory:
+			olderDirectories = append(olderDirectories, stat.Inode)
 		}
 		pending.Cursor = location.Name
 		c.remainingCount--
@@ -117,15 +134,22 @@ func (c *corrector) advanceCorrection(pending *PendingCorrection) (isFinished bo
 	namespace.ScanChangedEntries(c.txn, correction.Directory, pending.Cursor, correction.WriteTime, visitEntry)
 	isFinished = c.remainingCount > 0
 	for _, entry := range entries {
-		c.correctEntry(correction, entry)
+		if c.correctEntry(correction, entry) {
+			c.forwardCorrection(*correction, entry.Stat.Inode, false)
+		} else if isRestriction && entry.IsDirectory() && entry.Sync.Host == "" {
+			c.forwardCorrection(*correction, entry.Stat.Inode, true)
+		}
+	}
+	for _, directory := range olderDirectories {
+		c.forwardCorrection(*correction, directory, true)
 	}
 	return isFinished
 }
 
-func (c *corrector) correctEntry(correction *namespace.Correction, entry *namespace.Entry) {
+func (c *corrector) correctEntry(correction *namespace.Correction, entry *namespace.Entry) (isChangedDirectory bool) {
 	txn, stat, previous := c.txn, &entry.Stat, entry.Stat.Attributes
 	if entry.Sync.Host != "" || !correction.CorrectPermissions(stat.Kind, &stat.Attributes) {
-		return
+		return false
 	}
 	// An entry that is newer than a stored correction can have inherited from a later chmod of the directory.
 	isNewer := txn.Time > correction.ApplyTime && stat.ChangeTime > correction.ApplyTime
@@ -133,15 +157,22 @@ func (c *corrector) correctEntry(correction *namespace.Correction, entry *namesp
 		stat.Attributes = selectPrivatePermissions(previous, stat.Attributes, protocol.SetPermissions)
 	}
 	namespace.PutEntry(txn, entry)
-	if !entry.IsDirectory() {
+	if entry.IsDirectory() {
+		txn.Emit(namespace.DirectoryChanged{Inode: stat.Inode})
+	}
+	return entry.IsDirectory()
+}
+
+// forwardCorrection continues next in the subdirectory id.
+func (c *corrector) forwardCorrection(next namespace.Correction, id model.InodeID, isDeferred bool) {
+	txn := c.txn
+	next.Directory, next.IsDeferred = id, isDeferred
+	if txn.ClusterVersion >= 5 && id.Home() == txn.Shard { // Its message would be a part of this command.
+		c.startCorrection(&next)
 		return
 	}
-	txn.Emit(namespace.DirectoryChanged{Inode: stat.Inode})
-	next := *correction
-	next.Directory = stat.Inode
-	if txn.ClusterVersion >= 5 && stat.Inode.Home() == txn.Shard { // Its message would be a part of this command.
-		c.startCorrection(&next)
-	} else {
-		permissionsCorrected.Send(txn, stat.Inode.Home(), &next)
+	if txn.ClusterVersion >= 5 {
+		next.SendTime = txn.Time
 	}
+	permissionsCorrected.Send(txn, id.Home(), &next)
 }

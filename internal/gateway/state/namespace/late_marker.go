@@ -31,6 +31,20 @@ type Correction struct {
 	// VisibleTime is when the marker certainly existed, on the clock of the commands. A key that was imported earlier
 	// can be older than the marker, so the correction must not expose it.
 	VisibleTime int64
+	// SendTime, if not 0, is when another shard sent the correction. WriteTime and VisibleTime are on that shard's clock.
+	SendTime int64
+	// IsDeferred means that Directory itself is unchanged, so that only background work visits its entries.
+	IsDeferred bool
+}
+
+// ConvertTimes moves the times of c to the clock that has now. A clock that is ahead cannot be told from a slow
+// message, so the interval in which the order of a key is unknown only grows.
+func (c *Correction) ConvertTimes(now int64) {
+	if c.SendTime != 0 {
+		c.WriteTime += min(0, now-c.SendTime)
+		c.VisibleTime += max(0, now-c.SendTime)
+		c.SendTime = 0
+	}
 }
 
 // CorrectPermissions reports whether it changed attributes, which belong to an inode of kind.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Correction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -29,6 +29,8 @@ func (z *Correction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.WriteTime)
 	o = msgp.AppendInt64(o, z.ApplyTime)
 	o = msgp.AppendInt64(o, z.VisibleTime)
+	o = msgp.AppendInt64(o, z.SendTime)
+	o = msgp.AppendBool(o, z.IsDeferred)
 	return
 }
 
@@ -89,6 +91,22 @@ func (z *Correction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SendTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SendTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDeferred, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDeferred")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -103,6 +121,6 @@ func (z *Correction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Correction) Msgsize() (s int) {
-	s = 1 + z.Directory.Msgsize() + z.Previous.Msgsize() + z.Current.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Directory.Msgsize() + z.Previous.Msgsize() + z.Current.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
