@@ -15,6 +15,7 @@
 | 410607 | Bytes are lost to a PUT in their race window | They are an object client's. A `chmod` over that client's copy in place is no save | Dates a write by the version that it repeats, also below copies |
 | 1243240, 1254246 | The same | They are an object client's, which the repair of a late write has restored | Dates that repair by the client's version |
 | 1210698 | A client's version is lost below a late write | A multipart upload that began after it replaced it | Lets the upload replace a client's bytes that the late write hides |
+| 1658906 | The same | They are an object client's, as for 410607. The `chmod` was a multipart export, and an upload ranked below the copy | Also dates a write across a part count in the ETag, and across versions that were never current |
 | 413106, 820442 | A copied marker is lost to a PUT of a marker | Both are empty. Only the model gives the copy a token | Treats them as equal bytes |
 
 The same searches found three bugs of the product: [a marker that remained](marker-beside-restored-body.md), pointer objects that remained, and
@@ -24,4 +25,3 @@ The [fourth review](../decisions/fourth-review-of-changed-checks.md) narrowed th
 Seed 1420486 with hard links and seed 1723011 of the plain simulation still fail, and have no exemption: [a needless copy after a repeated export](repeated-export-at-failover.md).
 Seed 1660607 with clock steps reported replaced content under its former name in one build, and passes in a later one. Its trace was not read.
 Seed 1656054 found [a marker that differs from its directory](marker-during-renames.md).
-Seed 1658906 with multipart exports fails too, as it does at 0d16a283, and has no exemption. It expects a retained copy of a client's copy in place after a `chmod`. The same bytes are retained from an earlier version.

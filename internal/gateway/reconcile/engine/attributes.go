@@ -132,8 +132,11 @@ func (e *Engine) findUnreadInheritance(ctx context.Context, id model.InodeID) (*
 	return found, err
 }
 
-// setImportAttributes sets the kind and the attributes of the import of object.
-func (e *Engine) setImportAttributes(ctx context.Context, request *keytable.Import, object *bucket.Object) (err error) {
+// setImportAttributes sets the kind and the attributes of the import of object. isCurrent means that this attempt has
+// found it to be the current version.
+func (e *Engine) setImportAttributes(
+	ctx context.Context, request *keytable.Import, object *bucket.Object, isCurrent bool,
+) (err error) {
 	defaults, isFinal := e.Defaults, true
 	var directory model.Stat
 	if request.Missing = object.Metadata.FindMissingAttributes(); request.Missing&protocol.SetPermissions != 0 {
@@ -152,9 +155,23 @@ func (e *Engine) setImportAttributes(ctx context.Context, request *keytable.Impo
 		request.HasSkippedPermissions = request.Missing != metadata.Missing
 		request.Attributes, request.Missing = metadata.Attributes, metadata.Missing
 	}
+	if err == nil && isMarker(object) && isCurrent && directory.PermissionSource == model.PermissionsOwn {
+		err = e.checkNewerMarker(ctx, object)
+	}
 	request.NeedsMetadata, request.IsUnreadable = !isFinal, object.Refusal != nil
 	if request.IsUnreadable && request.Mode.IsRecovery() { // a conflict copy does not read its metadata again
 		request.Attributes.Mode, request.Missing, request.IsUnreadable = 0, request.Missing&^protocol.SetMode, false
+	}
+	return err
+}
+
+// checkNewerMarker fails with errChanged if a marker that states permissions has replaced object, which lacks some. The
+// directory can have been created with those of the newer marker, but a move of object would copy those of older ones.
+func (e *Engine) checkNewerMarker(ctx context.Context, object *bucket.Object) error {
+	current, err := e.headListedObject(ctx, object.Key, "")
+	if current != nil && current.Version != object.Version &&
+		^current.Metadata.FindMissingAttributes()&protocol.SetPermissions != 0 {
+		return errChanged
 	}
 	return err
 }

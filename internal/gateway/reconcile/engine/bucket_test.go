@@ -334,12 +334,13 @@ func (b *modelBucket) writeConditionally(
 }
 
 // findOriginalVersion returns the version with token that is first in history, or that only late writes and copies with
-// etag have followed, or nil.
+// the bytes of etag have replaced, or nil.
 func findOriginalVersion(history []*modelVersion, token, etag string) *modelVersion {
-	for _, version := range history {
+	for index, version := range history {
+		wasNeverCurrent := index > 0 && version.number > history[index-1].number
 		if !version.IsDeleteMarker && version.token == token {
 			return version
-		} else if version.ETag != etag && !version.isLate {
+		} else if trimPartCount(version.ETag) != trimPartCount(etag) && !version.isLate && !wasNeverCurrent {
 			break
 		}
 	}

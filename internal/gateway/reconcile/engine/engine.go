@@ -183,6 +183,8 @@ type keyState struct {
 	announced []model.VersionID
 	// history is the result of readHistoryToCurrent, or nil.
 	history []historyItem
+	// current is the changed current version that this attempt to import has found, or nil.
+	current *bucket.Object
 	// formerObject is what this attempt to export a moved file has found at its former key, or nil.
 	formerObject *bucket.Object
 }

@@ -169,6 +169,7 @@ func (e *Engine) importCurrent(
 	if late != nil {
 		return e.adoptLateWrite(ctx, state, late)
 	}
+	state.current = current
 	return e.importChange(ctx, state, current, request)
 }
 
@@ -219,7 +220,7 @@ func (e *Engine) deliverVersion(
 		if object.IsReplica { // It can have arrived just now, so its age counts as 0.
 			request.StoreTime = request.WriteTime
 		}
-		if err := e.setImportAttributes(ctx, request, object); err != nil {
+		if err := e.setImportAttributes(ctx, request, object, object == state.current); err != nil {
 			return err
 		}
 		request.StoredPermissions = e.getStoredPermissions(request, object)

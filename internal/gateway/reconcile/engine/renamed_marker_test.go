@@ -3,19 +3,17 @@ package engine_test
 import (
 	"math/rand/v2"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
-// See journal/bugs/marker-during-renames.md. It searches the schedules, which each change of the engine moves.
-func TestKnownBugDirectoryDiffersFromItsMarkerAfterRacingRenames(t *testing.T) {
-	const maxScheduleCount = 5000
-	var err error
-	for schedule := uint64(0); err == nil && schedule < maxScheduleCount; schedule++ {
-		err = checkSeed(1656054, schedule, func(random *rand.Rand) scenario {
-			return generateMarkerScenario(random, "touch d; close d; open d; close e; MARK d/; MARK d/; MARK e/; PUT d/; "+
-				"rename d e; rename e d")
-		})
+// The import of the marker without permissions, or that of d/a, can create d with the permissions of the later marker.
+func TestRandomSchedulesMoveThePermissionsOfAMarkerThatOvertakesAnImport(t *testing.T) {
+	programs := []string{
+		"rename d e; PUT d/; MARK d/; rename d f; rename d f", "rename d e; PUT d/; PUT d/a; MARK d/; rename d f; rename d f",
+		"MARK e/; rename d e; PUT d/; rename d e; MARK d/; rename d e",
 	}
-	require.ErrorContains(t, err, "and its marker has", "the known bug did not show")
+	checkSeeds(t, func(random *rand.Rand) scenario {
+		s := scenario{setup: parseProgram("list .; mkdir d"), program: parseProgram(programs[random.IntN(len(programs))])}
+		s.hasPermissions, s.usersFirst = true, random.IntN(2) > 0
+		return s
+	})
 }

@@ -28,7 +28,7 @@ var (
 // regressionSeeds have failed in deeper searches. Each random simulation runs them after its range of seeds.
 var regressionSeeds = []uint64{
 	11084, 36191, 57598, 204697, 396695, 410607, 413106, 488478, 513622, 807271, 820442, 857163, 959503, 1110385,
-	1130088, 1210698, 1243240, 1254246, 1335350, 1377927, 2006183, 3218498,
+	1130088, 1210698, 1243240, 1254246, 1335350, 1377927, 1656054, 1658906, 2006183, 3218498,
 }
 
 // regressionScheduleCount is the number of runs of each of those programs, half of them with trustsEvents. A change of

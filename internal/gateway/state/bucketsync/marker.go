@@ -116,6 +116,17 @@ func applyMarkerAttributes(txn *statemachine.Txn, marker *namespace.Metadata) {
 	if entry == nil || entry.State != namespace.EntryLive {
 		return
 	}
+	for _, preceding := range marker.Preceding {
+		if preceding.DeliveryTime > entry.Sync.DeliveryTime {
+			applyMarkerDelivery(txn, entry, &preceding)
+		}
+	}
+	applyMarkerDelivery(txn, entry, marker)
+	namespace.PutEntry(txn, entry)
+}
+
+// applyMarkerDelivery changes the directory entry, which the caller stores, and answers marker.
+func applyMarkerDelivery(txn *statemachine.Txn, entry *namespace.Entry, marker *namespace.Metadata) {
 	previous, imported := entry.Stat.Attributes.GetPermissions(), marker.Attributes
 	switch isRepeated := marker.DeliveryTime != 0 && marker.DeliveryTime == entry.Sync.DeliveryTime; {
 	case isRepeated || marker.Shadowed != nil && entry.NeedsMetadata:
@@ -129,7 +140,6 @@ func applyMarkerAttributes(txn *statemachine.Txn, marker *namespace.Metadata) {
 	isRestricted := marker.Skipped != nil && marker.Attributes.GetPermissions() != imported.GetPermissions() &&
 		txn.ClusterVersion >= 4
 	namespace.AnswerMarkerImport(txn, entry, marker, isMerged || isRestricted || marker.HasDirectoryRecord)
-	namespace.PutEntry(txn, entry)
 }
 
 // changeDirectoryAttributes applies marker to the directory entry, which the caller stores.

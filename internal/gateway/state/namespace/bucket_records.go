@@ -265,6 +265,8 @@ type Metadata struct {
 	// DeliveryTime identifies the delivery of a marker's attributes. NeedsExport means that its answer is exported.
 	DeliveryTime int64
 	NeedsExport  bool
+	// Preceding has the earlier deliveries of the marker that state permissions and have had no answer, oldest first.
+	Preceding []Metadata
 }
 
 // DirectoryPage asks for up to Limit directories with ids above After.

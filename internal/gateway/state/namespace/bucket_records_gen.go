@@ -1922,8 +1922,8 @@ func (z *FormerPath) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -1981,6 +1981,14 @@ func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasDirectoryRecord)
 	o = msgp.AppendInt64(o, z.DeliveryTime)
 	o = msgp.AppendBool(o, z.NeedsExport)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Preceding)))
+	for za0001 := range z.Preceding {
+		o, err = z.Preceding[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Preceding", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -2170,6 +2178,27 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Preceding")
+			return
+		}
+		if cap(z.Preceding) >= int(zb0004) {
+			z.Preceding = (z.Preceding)[:zb0004]
+		} else {
+			z.Preceding = make([]Metadata, zb0004)
+		}
+		for za0001 := range z.Preceding {
+			bts, err = z.Preceding[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Preceding", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2201,7 +2230,10 @@ func (z *Metadata) Msgsize() (s int) {
 	} else {
 		s += z.Shadowed.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Preceding {
+		s += z.Preceding[za0001].Msgsize()
+	}
 	return
 }
 

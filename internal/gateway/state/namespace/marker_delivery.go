@@ -1,9 +1,11 @@
 package namespace
 
 import (
+	"slices"
 	"time"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
+	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
 )
 
@@ -13,6 +15,9 @@ import (
 
 // deliveryTimeout ends the wait for an answer that a recovery has discarded.
 const deliveryTimeout = time.Minute
+
+// maxPrecedingDeliveryCount bounds the length of Metadata.Preceding.
+const maxPrecedingDeliveryCount = 8
 
 // MarkerImported takes the attributes of a marker to the entry of its directory. Its handler calls AnswerMarkerImport.
 var MarkerImported = statemachine.NewMessage[Metadata](362, "namespace.marker_imported")
@@ -38,11 +43,26 @@ func DeliverMarker(txn *statemachine.Txn, directory *Directory, marker *Entry, m
 			metadata.DeliveryTime = max(txn.Time, previous.DeliveryTime+1)
 			pending.DeliveryTime = metadata.DeliveryTime
 			pending.NeedsExport = metadata.NeedsExport || previous.NeedsExport
+			metadata.Preceding = listUnansweredDeliveries(txn, previous)
+			pending.Preceding = metadata.Preceding
 		}
 		marker.PendingDelivery = &pending
 		PutEntry(txn, marker)
 	}
 	MarkerImported.Send(txn, directory.Location.Directory.Home(), metadata)
+}
+
+// listUnansweredDeliveries returns the Preceding of the delivery that replaces previous. That one can lack permissions
+// which previous has failed to deliver.
+func listUnansweredDeliveries(txn *statemachine.Txn, previous *Metadata) []Metadata {
+	if txn.ClusterVersion < 5 || time.Duration(txn.Time-previous.DeliveryTime) > deliveryTimeout {
+		return nil
+	}
+	deliveries, last := previous.Preceding, *previous
+	if last.Preceding = nil; ^last.Missing&protocol.SetPermissions != 0 && !last.IsUnreadable {
+		deliveries = append(slices.Clip(deliveries), last)
+	}
+	return deliveries[max(0, len(deliveries)-maxPrecedingDeliveryCount):]
 }
 
 // repeatMarkerDelivery runs on the home of directory, once its entry can be used again at the location that it names.
