@@ -22,7 +22,7 @@ var tablesWithoutPendingData = map[string]string{
 	"it is an index or a counter": `tableSent tableReceived tableTrimmed tableCreatedDirectory tableInodeCounter
 		tableRegisteredLease tableGeneration tableLeaseCounter tableConflictIndex tableRetentionTotals tableDraftCount
 		tableRetiredObjectIndex tableLink tableDirectoryHint tableMarkCount tableTickCount tableRounds tablePageTotals
-		tableRecords tableRetainsSent tableRetainsReceived`,
+		tableRecords tableRetainsSent tableRetainsReceived tableLeaseIndex`,
 	"it refers to rows that are in the bucket": `tablePage tableIndexPage tableUnreferencedPage`,
 	"it ends with a lease": `tableLease tableSlot tableClaim tableLockActivity tableRefusedCall tableStoredView
 		tableReservation tableRetiredLease tablePendingRecall tableWaiterPage tableLocks tableLockPage tableSuspended`,
