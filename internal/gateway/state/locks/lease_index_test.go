@@ -39,9 +39,10 @@ func TestIndexFindsEverySetOfALeaseAndLeavesNoRow(t *testing.T) {
 		// Inode 1 gets pages of held locks, inode 2 pages of waiters, and the others few locks.
 		inode, epoch := model.InodeID(1+random.IntN(3)), model.LeaseEpoch(1+random.IntN(leaseCount))
 		lock := model.Lock{Epoch: epoch, Owner: step, Mode: model.LockExclusive, End: model.LockEnd}
-		if inode == 1 {
+		switch inode {
+		case 1:
 			lock.Start, lock.End = 2*step, 2*step+1
-		} else if inode == 3 {
+		case 3:
 			inode, lock.Owner, lock.Mode = inode+model.InodeID(random.IntN(20)), 0, model.LockMode(random.IntN(3))
 		}
 		set := locks.Load(txn, inode)
