@@ -64,6 +64,18 @@ func (l *lookup) failsIfFound() bool {
 	return path.Base(l.call.ReadCreatedPath()) == l.location.Name
 }
 
+// mayBeRenameTarget is false only if l is known not to look up the target of a rename.
+func (l *lookup) mayBeRenameTarget() bool {
+	if !l.call.IsKnown() || l.thread.IsRingWorker() {
+		return true
+	}
+	if !l.call.IsRename() {
+		return false
+	}
+	target := l.call.ReadRenameTarget()
+	return target == "" || path.Base(target) == l.location.Name
+}
+
 func (l *lookup) isPathOpen() bool { return l.openFlags&(unix.O_PATH|unix.O_DIRECTORY) == unix.O_PATH }
 
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -81,6 +93,8 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 	}
 	if code == fuse.EIO {
 		code = s.protectMounts(&request)
+	} else if code.Ok() && s.isRenameOfMovedFile(&request) {
+		code, request.isRetry = statusStale, true
 	}
 	switch {
 	case code == fuse.ENOENT && len(name) > keymap.MaxNameBytes:
@@ -230,6 +244,9 @@ func (s *server) recordFailedLookup(request *lookup) {
 	if known == nil || known.isDetached || state.foundDirectory.Location == request.location {
 		state.foundDirectory = model.FileRef{}
 	}
+	if known == nil || known.isDetached || state.foundSharedFile.Location == request.location {
+		state.foundSharedFile = model.FileRef{}
+	}
 	if known != nil {
 		known.isDetached = true
 	}
@@ -257,6 +274,9 @@ func (s *server) replyFile(request *lookup, out *fuse.EntryOut) (replacesEntry b
 	}
 	state := s.threads.getState(thread)
 	state.foundDirectory, state.foundFile, state.open = model.FileRef{}, 0, nil
+	if s.config.SharesOpens {
+		state.foundSharedFile = model.FileRef{Location: request.location, Inode: stat.Inode}
+	}
 	if describesName {
 		state.foundFile, state.lookupTime = selected.id, clock.Now()
 	}
@@ -310,6 +330,26 @@ func (s *server) hasFoundOtherName(request *lookup, found model.FileRef) bool {
 	mayHaveUsedEntry := !known.entry.hasRefusedMove && request.startTime < known.entry.deadline+maxReplyDelay
 	known.entry.hasRefusedMove = true // The retry uses no cached entry.
 	return mayHaveUsedEntry
+}
+
+// isRenameOfMovedFile is hasFoundOtherName for a file with shared opens, whose names lead to one node. A rename between
+// two hard links must succeed, so the earlier name of a file with several is looked up again.
+func (s *server) isRenameOfMovedFile(request *lookup) bool {
+	stat := &request.entry.Stat
+	if !s.config.SharesOpens || stat.Kind != model.KindFile {
+		return false
+	}
+	s.mutex.Lock()
+	previous := s.threads.getState(request.thread).foundSharedFile
+	s.mutex.Unlock()
+	if previous.Inode != stat.Inode || previous.Location == request.location || !request.mayBeRenameTarget() {
+		return false
+	}
+	if stat.ExtraLinkCount == 0 {
+		return true
+	}
+	source, err := s.session.LookupName(previous.Location, remote.LookupOptions{SkipsContent: true})
+	return err != nil || source.Stat.Inode != stat.Inode
 }
 
 // fillEntry is the source of every entry that the kernel gets. It requires s.mutex.

@@ -34,6 +34,8 @@ type threadState struct {
 
 	// foundDirectory is the result of the latest lookup if that was a directory.
 	foundDirectory model.FileRef
+	// foundSharedFile is the file that a lookup with shared opens has last found.
+	foundSharedFile model.FileRef
 	// foundFile is the id of the node of any other result, which it got at lookupTime on clock.Now, or 0.
 	foundFile  uint64
 	lookupTime time.Duration
