@@ -165,6 +165,7 @@ func (p *planner) repairShard(shard *membership.Placement, targetCount int) {
 		return countMatches(shard.Replicas, func(id membership.NodeID) bool { return p.getUrgency(id) < urgencyDraining })
 	}
 	p.avoidFullDisks(shard)
+	p.restoreLiveVoters(shard)
 	for countUsable() < targetCount {
 		destination := cmp.Or(p.findDestination(shard, p.candidatesWithSpace), p.findDestination(shard, p.candidates))
 		if destination == 0 {
@@ -190,6 +191,17 @@ func (p *planner) repairShard(shard *membership.Placement, targetCount int) {
 			return // a live replica is not given up while another one is down
 		}
 		p.removeReplica(shard, worst)
+	}
+}
+
+// restoreLiveVoters cancels the removal of live voters if the planned replicas have no live majority, which each chunk
+// needs. A plan can precede the detection of a failure.
+func (p *planner) restoreLiveVoters(shard *membership.Placement) {
+	for _, id := range shard.Voters {
+		if countMatches(shard.Replicas, p.topology.IsUp) <= len(shard.Replicas)/2 && p.topology.IsUp(id) &&
+			!slices.Contains(shard.Replicas, id) {
+			p.addReplica(shard, id)
+		}
 	}
 }
 

@@ -181,6 +181,19 @@ func TestLostNodeIsDrainedWhileTheOnlySpareNodeIsLostToo(t *testing.T) {
 	}
 }
 
+func TestDrainingVoterIsTakenBackIfThePlannedReplicasLoseTheirMajority(t *testing.T) {
+	topology := newTopology(3, 1, 1)
+	topology.GetMember(2).State = membership.StateDraining
+	Plan(topology)
+	require.Equal(t, []membership.NodeID{1, 3}, topology.Shards[0].Replicas)
+	topology.GetMember(3).IsDown = true
+	planUntilStable(t, topology)
+	require.Equal(t, []membership.NodeID{1, 2, 3}, topology.Shards[0].Replicas)
+	topology.GetMember(3).IsDown = false
+	planUntilStable(t, topology)
+	require.Equal(t, []membership.NodeID{1, 3}, topology.Shards[0].Replicas)
+}
+
 func TestMigrationToALostNodeIsCancelled(t *testing.T) {
 	topology := newTopology(6, 1, 1)
 	topology.GetMember(5).State = membership.StateDraining
