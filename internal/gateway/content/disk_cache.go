@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"duplexfs.dev/duplexfs/internal/cluster/chunkref"
+	"duplexfs.dev/duplexfs/internal/platform/disk"
 )
 
 const (
@@ -25,8 +26,8 @@ const (
 	// A read that exceeds diskReadConcurrency or diskReadTimeout is a miss.
 	diskReadConcurrency = 32
 	diskReadTimeout     = 250 * time.Millisecond
-	// The cache leaves a fifth of the disk free, up to maxDiskReserveBytes. That exceeds the reserve
-	// of disk.CheckReserve, so the cache shrinks before a save is refused.
+	// The cache leaves a fifth of the disk free, up to maxDiskReserveBytes, and at least twice the reserve
+	// of disk.CheckReserve, so that it shrinks before a save is refused.
 	maxDiskReserveBytes = 8 << 30
 	diskResizeInterval  = time.Second
 )
@@ -177,7 +178,7 @@ func (c *DiskCache) updateCapacity() {
 		c.recordError(err)
 		return
 	}
-	reserveBytes := min(usage.TotalBytes/5, maxDiskReserveBytes)
+	reserveBytes := max(min(usage.TotalBytes/5, maxDiskReserveBytes), 2*disk.GetReserveBytes(usage.TotalBytes))
 	totalBytes, _ := c.index.getUsage()
 	usableBytes := max(totalBytes+usage.AvailBytes, reserveBytes) - reserveBytes
 	c.index.setCapacity(min(c.maxBytes, usableBytes))

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// minReserveBytes holds the log between two checkpoints, and the checkpoint that frees it.
+	minReserveBytes = 320 << 20
 	maxReserveBytes = 1 << 30
 	// minSpareBytes is the space beyond the reserve below which the largest chunk no longer fits.
 	minSpareBytes   = 4 << 20
@@ -30,11 +32,16 @@ var (
 	})
 )
 
+// GetReserveBytes returns the space that a disk of totalBytes reserves for the Raft log and state.
+func GetReserveBytes(totalBytes uint64) uint64 {
+	return min(max(totalBytes/10, minReserveBytes), maxReserveBytes, totalBytes/5*3)
+}
+
 // CheckReserve returns syscall.ENOSPC if byteCount more bytes in directory would use the space that
 // is reserved for the Raft log and state. A huge file therefore fails and stops nothing else.
 func CheckReserve(fs vfs.FS, directory string, byteCount int) error {
 	usage, err := fs.GetDiskUsage(directory)
-	if reserve := min(usage.TotalBytes/10, maxReserveBytes); err == nil && usage.AvailBytes < reserve+uint64(byteCount) {
+	if reserve := GetReserveBytes(usage.TotalBytes); err == nil && usage.AvailBytes < reserve+uint64(byteCount) {
 		return fmt.Errorf("%s free, %s reserved: %w", humanize.IBytes(usage.AvailBytes), humanize.IBytes(reserve),
 			syscall.ENOSPC)
 	}
