@@ -177,3 +177,34 @@ func TestKilledRewriteLeavesThePreviousRevision(t *testing.T) {
 	assert.False(t, file.publish(h).IsExact)
 	assert.Equal(t, "old", file.readNewest())
 }
+
+// The creator of a file, such as that of mkstemp, is dirty and can preview another handle.
+func TestSaveDuringAPreviewPublishesNoPreviewedByte(t *testing.T) {
+	file := newGateway()
+	creator, writer := RestoreCreation(*file.getNewest()), file.open(true)
+	writer.Resize(1, 1)
+	require.True(t, creator.StartPreview(writer))
+
+	assert.True(t, file.publish(creator).IsExact)
+	assert.Empty(t, file.readNewest())
+	file.write(writer, 0, []byte("new"), false)
+	assert.Equal(t, "new", file.read(creator))
+}
+
+func TestResizeKeepsItsRaceWhenItDropsAnOvertakenTruncation(t *testing.T) {
+	file := newGateway()
+	h := RestoreCreation(*file.getNewest())
+	file.write(h, 0, []byte("aa"), true)
+	h.RecordRead(Read{})
+	file.addRevision([]byte("b"), change{})
+	file.publish(h)
+	h.Resize(1, 1)
+	require.True(t, h.AdvanceTo(file.getNewest(), Advance{Cause: ByMerge}))
+
+	file.checkDoubts(h, 0, endOfFile)
+	h.Resize(0, 1)
+
+	assert.False(t, h.IsAttached(), "the base has the bytes of one revision and the number of another")
+	assert.False(t, file.publish(h).IsExact)
+	assert.Equal(t, "baa", file.readNewest())
+}

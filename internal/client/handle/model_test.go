@@ -171,6 +171,10 @@ type modelHandle struct {
 	content  []byte
 	advances AdvanceCounts
 	state    State
+	// ownContent is the content from before the latest preview. A save during the preview publishes only that.
+	ownContent []byte
+	// hasFollowedWrites means that the handle has taken writes from a save of another, and has made no change since.
+	hasFollowedWrites bool
 }
 
 // machine applies random events to the handles of one file.
@@ -249,10 +253,14 @@ func (m *machine) Open(t *rapid.T) {
 		m.handles = m.handles[1:]
 	}
 	h := Open(*m.getNewest(), rapid.Bool().Draw(t, "isWritable"))
+	if len(m.handles) == 0 && len(m.revisions) == 1 && rapid.Bool().Draw(t, "creates") {
+		h = RestoreCreation(*m.getNewest())
+	}
 	if h.IsWritable() && rapid.Bool().Draw(t, "truncates") {
 		h.BeginRewrite(1)
 	}
-	m.handles = append(m.handles, &modelHandle{h, m.renderHandle(h), h.Advances(), h.State()})
+	opened := &modelHandle{Handle: h, content: m.renderHandle(h), advances: h.Advances(), state: h.State()}
+	m.handles = append(m.handles, opened)
 }
 
 func (m *machine) Write(t *rapid.T) {
@@ -265,6 +273,7 @@ func (m *machine) Write(t *rapid.T) {
 		m.freezePreviews(h)
 	}
 	m.segments = append(m.segments, m.write(h.Handle, offset, data, isAppend))
+	h.hasFollowedWrites = false
 	if h.Failure() == nil {
 		if isAppend {
 			offset = h.Size() - uint64(len(data))
@@ -281,6 +290,7 @@ func (m *machine) Resize(t *rapid.T) {
 	m.freezePreviews(h)
 	m.checkDoubts(h.Handle, size, endOfFile)
 	h.Resize(size, 1)
+	h.hasFollowedWrites = false
 	if h.Failure() == nil {
 		require.Equal(t, size, h.Size())
 		h.content = resizeBytes(h.content, size)
@@ -390,6 +400,7 @@ func (m *machine) Preview(t *rapid.T) {
 	h, writer := m.drawHandle(t, isAny), m.drawHandle(t, isAny)
 	if h.StartPreview(writer.Handle) {
 		require.Zero(t, writer.base.Stat.Size, "unsaved bytes are shown beside saved ones")
+		h.ownContent = h.content
 	}
 	m.check(t, "preview")
 }
@@ -421,9 +432,13 @@ func (m *machine) FinishSave(t *rapid.T) {
 	h := m.drawHandle(t, isSaving)
 	request := h.NewSaveRequest(model.FileRef{Inode: fileInode}, rapid.Bool().Draw(t, "isLocked"), true)
 	reply, content := m.save(request)
-	require.Equal(t, h.content, content, "the request does not have the content of its handle")
+	expected := h.content
+	if h.preview != nil { // Only the save of their writer publishes the previewed bytes.
+		expected = h.ownContent
+	}
+	require.Equal(t, expected, content, "the request does not have the content of its handle")
 	if reply.Outcome == protocol.OutcomeApplied {
-		require.Equal(t, h.content, m.renderSnapshot(m.getNewest()), "the request names another base")
+		require.Equal(t, expected, m.renderSnapshot(m.getNewest()), "the request names another base")
 	}
 	isRewriting := h.IsRewriting()
 	saved := h.FinishSave(request, reply)
@@ -439,13 +454,32 @@ func (m *machine) FinishSave(t *rapid.T) {
 	m.check(t, "advance")
 	for _, other := range m.handles {
 		if other != h && saved.IsExact && rapid.Bool().Draw(t, "follows") {
-			m.freezePreviews(other)
-			following := Following{IsLater: rapid.Bool().Draw(t, "isLater"), LaterSize: other.Size()}
-			hadUnsavedWrites := other.HasWrites() && !other.HasOnlySavedWrites()
-			require.False(t, other.FollowSave(saved, following) && hadUnsavedWrites)
+			m.followSave(t, other, saved, request)
 		}
 	}
 	m.check(t, "advance")
+}
+
+// followSave offers h the save of request by another handle. Writes of h itself prevent the advance. Writes that it
+// has taken from earlier saves must outlast it, unless a later rewrite or a save that h has missed has replaced them.
+func (m *machine) followSave(t *rapid.T, h *modelHandle, saved *Saved, request *protocol.SaveRequest) {
+	m.freezePreviews(h)
+	following := Following{IsLater: rapid.Bool().Draw(t, "isLater"), LaterSize: h.Size()}
+	hadWrites, hasMissedSave := h.HasWrites(), request.Base > h.base.Stat.Revision
+	if !h.FollowSave(saved, following) {
+		return
+	}
+	if hadWrites {
+		require.True(t, h.hasFollowedWrites, "a handle with unsaved writes follows a save")
+	}
+	if hadWrites && hasMissedSave {
+		require.False(t, h.HasWrites(), "followed writes outlast a save that the handle has missed")
+	} else if hadWrites {
+		isRewrite := request.Retained == 0 && len(request.Writes) > 0 && !request.Append && !following.IsLater
+		actual := m.renderHandle(h.Handle)
+		require.True(t, isRewrite || bytes.HasPrefix(actual, h.content), "%v has replaced %v", actual, h.content)
+	}
+	h.hasFollowedWrites = h.HasWrites()
 }
 
 func (m *machine) Fail(t *rapid.T) {

@@ -57,8 +57,9 @@ func (h *Handle) BeginStage() bool {
 func (h *Handle) DropOvertakenTruncation() bool {
 	isDropped := h.state == Dirty && h.isOvertaken
 	if isDropped {
-		overwriteID := h.deferred.overwriteID
-		h.replaceDraft(newDraft(h.base), false)
+		overwriteID, next := h.deferred.overwriteID, newDraft(h.base)
+		next.isInexact, next.isRacing = h.isInexact, h.isRacing // A race of the next change can already be recorded.
+		h.replaceDraft(next, false)
 		h.RecordOverwriteID(overwriteID) // for GetAbandonedOverwriteID
 	}
 	return isDropped

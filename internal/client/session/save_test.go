@@ -30,6 +30,7 @@ func TestSaves(t *testing.T) {
 		"sync succeeds if a handle closes during its save": checkCloseDuringSiblingSave,
 		"writer follows the save of a descendant":          checkDescendantSave,
 		"never-saved file is visible on its host":          checkPreview,
+		"save during a preview publishes none of it":       checkSaveDuringPreview,
 		"concurrent appends are whole":                     checkConcurrentAppends,
 		"random writes match a byte slice":                 checkRandomWrites,
 		"rename saves the writes of its caller":            checkRenameSaves,
@@ -295,9 +296,10 @@ func checkSharedOpenAfterEdit(f *fixture) {
 func checkCloseDuringSiblingSave(f *fixture) {
 	local := f.addHostWith(func(config *Config) { config.Strict = true })
 	forAppending := OpenOptions{Write: true, Append: true}
-	name := "log"
+	other, attemptCount := f.addHost(), 0
 	f.waitUntil(func() (wasClosedDuringSave bool) {
-		name += "+" // Only the write to an empty file is one that the sync publishes.
+		attemptCount++
+		name := fmt.Sprint("log", attemptCount) // Only the write to an empty file is one that the sync publishes.
 		local.saveFile(name, "")
 		syncer := local.open(parent, name, forAppending)
 		defer syncer.Close()
@@ -315,9 +317,26 @@ func checkCloseDuringSiblingSave(f *fixture) {
 			local.mutex.Unlock()
 		}
 		require.NoError(f.t, <-result)
+		assert.Equal(f.t, "x", other.readFile(name))
 		return wasClosedDuringSave
 	})
-	assert.Equal(f.t, "x", f.addHost().readFile(name))
+}
+
+// The creator shows the unsaved size of the other handle, but only an fsync through it publishes that.
+func checkSaveDuringPreview(f *fixture) {
+	local, other := f.addHost(), f.addHost()
+	creator := local.create(parent, "doc", forEditing)
+	writer := local.open(stranger, "doc", forEditing)
+	require.NoError(f.t, writer.SetSize(stranger, 1))
+	assert.Equal(f.t, "\x00", local.read(parent, creator))
+	require.NoError(f.t, creator.PublishDraft(parent))
+	assert.Empty(f.t, other.readFile("doc"))
+
+	local.write(stranger, writer, 0, "new")
+	assert.Equal(f.t, "new", local.read(parent, creator))
+	require.NoError(f.t, creator.Sync(parent))
+	assert.Equal(f.t, "new", other.readFile("doc"))
+	assert.Empty(f.t, other.readCopies())
 }
 
 func checkSharedLink(f *fixture) {
