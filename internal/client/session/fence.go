@@ -47,7 +47,9 @@ const (
 
 // ClaimRegistry extends fencing to the earlier and the concurrent Sessions of a host.
 type ClaimRegistry interface {
-	// RecordClaim runs under the Session's mutex, so it must neither block nor call the Session.
+	// ReserveClaim precedes a new claim, and fails with status.NoSpace if that could not be recorded.
+	ReserveClaim() error
+	// RecordClaim and ReserveClaim run under the Session's mutex, so they must neither block nor call the Session.
 	RecordClaim(Claim, ClaimState)
 	// AwaitPeerClaims is the remote.ChangeGuard of a change by actors.
 	AwaitPeerClaims(ctx context.Context, actors []ActorID) (deadline time.Duration, err error)
@@ -87,6 +89,13 @@ func (f *File) SetInodeNumber(number uint64) {
 		h.nameClaim.InodeNumber = number
 		s.recordClaim(h.nameClaim, ClaimHeld)
 	}
+}
+
+func (s *Session) reserveClaim() error {
+	if s.registry == nil {
+		return nil
+	}
+	return s.registry.ReserveClaim()
 }
 
 func (s *Session) recordClaim(claim Claim, state ClaimState) {

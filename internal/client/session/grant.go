@@ -47,6 +47,9 @@ func (c *lockCall) acceptGrant(reply *protocol.FileReply, isDowngrade bool) erro
 	} else if err == nil && !c.options.IsHeld {
 		advanced, err = c.advanceHandles(ctx, reply, wasLocked)
 	}
+	if err == nil && held.claim.ID == 0 {
+		err = s.reserveClaim()
+	}
 	switch {
 	case held.lease.IsFenced():
 		return remote.ErrFenced

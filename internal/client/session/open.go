@@ -226,6 +226,9 @@ func (s *Session) CreateFile(
 	request.LastRead = target.lastRead
 	for {
 		start, err := s.beginOpen(ctx, caller, location, &OpenOptions{Write: true})
+		if err == nil && options.Exclusive {
+			err = s.reserveClaim()
+		}
 		if err != nil {
 			return nil, s.finishCall(caller, err)
 		}

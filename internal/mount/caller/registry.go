@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -64,7 +65,7 @@ func (r *LockRegistry) Open(host Host, device uint64) error {
 			r.listForeignPeers()
 		}
 	})
-	return errors.Join(err, r.publishToUsers())
+	return errors.Join(err, r.publishToUsers(), r.ReserveSlots())
 }
 
 func (r *LockRegistry) setAuthorities(authorityPEM []byte) {
@@ -125,12 +126,29 @@ func createRegistryDirectory() (string, error) {
 // Registration identifies a slot. The zero value is none.
 type Registration int
 
+// minFreeSlotCount covers the claims that concurrent calls add after their ReserveSlots, and the new slot that a
+// changed claim takes before it frees its old one.
+const minFreeSlotCount = 64
+
+// ReserveSlots precedes an Add of a new holder, and fails if the registry cannot grow. It seldom makes a system call.
+func (r *LockRegistry) ReserveSlots() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.freeIndexes) >= minFreeSlotCount || r.own == nil {
+		return nil
+	}
+	return r.addSlots()
+}
+
 // Add registers holder, which isLost if the lease of its lock has expired. It seldom makes a system call.
 func (r *LockRegistry) Add(holder Family, isLost bool) Registration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.freeIndexes) == 0 && r.own != nil {
-		r.freeIndexes = r.addSlots()
+		err := r.addSlots()
+		if err != nil {
+			slog.Error("only this mount can fence a lock holder", "process", holder.Opener, "error", err)
+		}
 	}
 	last := len(r.freeIndexes) - 1
 	if last < 0 {

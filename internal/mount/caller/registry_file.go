@@ -142,20 +142,20 @@ func (f *registryFile) readSlots(count int64) []registrySlot {
 }
 
 // addSlots writes the new slots first, because a store to a mapping raises SIGBUS if its file system is full.
-func (f *registryFile) addSlots() (indexes []int) {
+func (f *registryFile) addSlots() (indexes []int, err error) {
 	count := int(f.header.slotCount.Load())
 	if count+growthSlotCount > registryCapacity {
-		return nil
+		return nil, fmt.Errorf("%s has reached its limit of %d slots", f.path, registryCapacity)
 	}
-	_, err := f.file.WriteAt(make([]byte, growthSlotCount*slotBytes), int64(headerBytes+count*slotBytes))
+	_, err = f.file.WriteAt(make([]byte, growthSlotCount*slotBytes), int64(headerBytes+count*slotBytes))
 	if err != nil {
-		return nil
+		return nil, fmt.Errorf("extend %s: %w", f.path, err)
 	}
 	f.header.slotCount.Add(growthSlotCount)
 	for index := range growthSlotCount {
 		indexes = append(indexes, count+index)
 	}
-	return indexes
+	return indexes, nil
 }
 
 // listHolders returns the registered families, without duplicates.

@@ -96,16 +96,21 @@ func (r *LockRegistry) publishToUsers() (err error) {
 	return nil
 }
 
-// addSlots adds the same slots to the registry and its mirror. It requires r.mutex.
-func (r *LockRegistry) addSlots() (indexes []int) {
-	indexes = r.own.addSlots()
-	if r.mirror != nil && len(indexes) > 0 && len(r.mirror.addSlots()) == 0 {
-		slog.Warn("the mounts of other users can no longer fence the lock holders of this one", "path", r.mirror.path)
+// addSlots adds the same free slots to the registry and its mirror. It requires r.mutex.
+func (r *LockRegistry) addSlots() error {
+	indexes, err := r.own.addSlots()
+	r.freeIndexes = append(r.freeIndexes, indexes...)
+	if err != nil || r.mirror == nil {
+		return err
+	}
+	_, err = r.mirror.addSlots()
+	if err != nil {
+		slog.Warn("the mounts of other users can no longer fence the lock holders of this one", "error", err)
 		_ = os.Remove(r.mirror.path)
 		r.mirror.unmapFile()
 		r.mirror = nil
 	}
-	return indexes
+	return nil
 }
 
 // updateFiles calls update for the registry and for its mirror, if they exist. It requires r.mutex.

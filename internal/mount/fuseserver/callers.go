@@ -3,12 +3,14 @@ package fuseserver
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/time/rate"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/client/remote"
@@ -109,10 +111,21 @@ var errPeerLockUnknown = status.Errorf(status.Unavailable,
 
 // claimRegistry is the session.ClaimRegistry of a mount.
 type claimRegistry struct {
-	shared caller.LockRegistry
+	shared         caller.LockRegistry
+	refusalLogging rate.Sometimes
 
 	mutex            sync.Mutex
 	registrationByID map[uint64]caller.Registration
+}
+
+// ReserveClaim implements session.ClaimRegistry.
+func (r *claimRegistry) ReserveClaim() error {
+	err := r.shared.ReserveSlots()
+	if err == nil {
+		return nil
+	}
+	r.refusalLogging.Do(func() { slog.Warn("new locks and exclusive creates are refused", "error", err) })
+	return status.Errorf(status.NoSpace, "the host cannot record another lock holder: %v", err)
 }
 
 // RecordClaim implements session.ClaimRegistry. A claim that changes is listed at all times.

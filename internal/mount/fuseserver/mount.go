@@ -39,7 +39,9 @@ func NewMount(host *session.Session, processes *Processes, config Config) *Mount
 		listings:      map[uint64]*listing{},
 	}
 	host.SetAccessCheck(s.checkOpenerAccess)
-	claims := &claimRegistry{registrationByID: map[uint64]caller.Registration{}}
+	claims := &claimRegistry{
+		refusalLogging: rate.Sometimes{Interval: time.Minute}, registrationByID: map[uint64]caller.Registration{},
+	}
 	host.SetClaimRegistry(claims)
 	versions := versionsfs.Wrap(s, versionsfs.Config{
 		Gateway:         s.remote,
