@@ -254,6 +254,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [`status` advised to start a gateway whose certificate had expired](bugs/expired-gateway-certificate.md)
 - [An explicit 0 was replaced by the default](bugs/explicit-zero-settings.md)
 - [Exported chunks filled the disks](bugs/exported-chunks-filled-disks.md)
+- [A record-lock holder read stale records of a small file](bugs/exported-hole-stopped-an-advance.md)
 - [Random `SlowDown` held exports at 6 a second, and one host blocked the saves of all](bugs/exports-under-random-slowdown.md)
 - [Many extended attributes broke listxattr](bugs/extended-attribute-list-limit.md)
 - [Extended attributes went to the winner of a race](bugs/extended-attributes-in-races.md)
@@ -281,6 +282,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [`fsync` succeeded although another handle's writes to the file were lost](bugs/fsync-after-lost-writes.md)
 - [fsync returned EINVAL if another handle closed during its save](bugs/fsync-beside-a-close.md)
 - [`fsync` through a second descriptor saved nothing](bugs/fsync-through-second-descriptor.md)
+- [A lock that was taken while /run was full did not fence after a crash](bugs/full-run-directory-hid-a-holder.md)
 - [rsync skipped the edit of a file whose mtime was in the future](bugs/future-mtime.md)
 - [Nothing in an audit log showed that records were lost](bugs/gap-in-the-audit-log.md)
 - [A gateway's memory grew with the number of writing hosts](bugs/gateway-memory-grew-with-writers.md)
@@ -359,6 +361,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A lock did not take a handle out of its conflict copy once the file was removed](bugs/lock-of-removed-loser.md)
 - [A lock on a stopped shard blocks all changes of its host (open)](bugs/lock-on-a-stopped-shard.md)
 - [Two hosts locked one name through two inodes](bugs/lock-without-name.md)
+- [A locked edit failed after another host's unlocked append](bugs/locked-edit-beside-an-append.md)
 - [A PUT on a hard link took the lock from the name](bugs/locked-hard-link.md)
 - [A rename that lost to a PUT took its lock to the conflict copy](bugs/locked-rename-that-loses.md)
 - [A record save reverted another lock holder's truncation](bugs/locked-truncation-and-record-save.md)
@@ -393,6 +396,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A replacement that a lost majority had not exported left its file in the history](bugs/missing-replacement.md)
 - [`mkdir` of a directory that another host had moved returned `ESTALE`](bugs/mkdir-of-moved-directory.md)
 - [Other conflict copies kept a mode from before chmod](bugs/mode-of-displaced-copies.md)
+- [The model of a handle failed about once in 250 runs](bugs/model-of-a-handle-failed-rarely.md)
 - [A --prefix host lost its edit of a moved file that was then removed](bugs/moved-file-removed.md)
 - [Open files and directories kept their location after another host's rename](bugs/moved-open-directory.md)
 - [Incremental backups missed a saved edit for good](bugs/mtime-shown-with-previous-content.md)

@@ -27,9 +27,8 @@ An independent tester (a model) found both cases. They need one process and no f
 - **`truncate` by name after such an append** cut the newest revision, which still had the old bytes first. The call now publishes that handle beforehand.
   A comparison with a local disk found that, in 3,000 random programs of one process with up to 9 opens, resizes, appends and writes.
 - It also found an older fault: the truncation was dropped if it had removed only a hole, so the appended bytes followed zeros.
-- **Open:** until that descriptor is saved, the newest revision has the old bytes before the appended ones, and a resize or a write through a further descriptor refers to those.
+- **Open then, and fixed [below](#displaced-appends):** until that descriptor is saved, the newest revision has the old bytes before the appended ones, and a resize or a write through a further descriptor refers to those.
   Of 8,000 further programs, 5 ended with an appended byte in neither the file nor a conflict copy, against 19 with the unreleased build 0d16a283. Retained copies were not inspected.
-  To publish the truncation with the first append would end that, and has not been tried (`TestKnownBugSecondDescriptorResizesTheContentBeforeAnUnsavedTruncation`).
 
 ## A later `O_TRUNC` did not remove an extension by name
 
@@ -52,4 +51,27 @@ An independent tester (a model) found both cases. They need one process and no f
 ## The model of a handle
 
 `TestHandlesFollowTheModel` failed in some runs after these changes, because `CanAdvanceTo` let any own save advance a handle with followed writes. Only `FollowSave` checks that they are kept, and only it now may. No other caller used that cause.
-The model also required that no handle with writes follows a save. It now requires that of unsaved writes, as the rule says. Nobody else has reviewed that change. 640,000 sequences then passed.
+The model also required that no handle with writes follows a save. It now requires that of unsaved writes, as the rule says. That change has been [reviewed and made stricter](../decisions/review-of-checks-for-cluster-version-5.md#third-review).
+
+## A write after `truncate` by name restored the removed bytes
+
+- **Symptom:** a program wrote, emptied the file by name, wrote again and synced. The file had the tail of the first write. An independent tester (a model) found it, and the previous release has it too.
+- **Cause:** a handle whose writes are all truncated away continues them with its next write, which is meant for two rewriters. That save then beat the truncation.
+- **Fix:** after a truncation by name, the caller's handles continue from the truncated file.
+- **Test:** `TestWriteAfterATruncationByNameRestoresNoRemovedByte`, which failed before.
+
+## Displaced appends
+
+An append goes to the end of the newest revision, as the contract prescribes, although another descriptor has an unsaved size. A program that knows of both assumes other offsets, and its next overwrite or truncation removed the appended bytes.
+
+| Change | Effect |
+|---|---|
+| A truncation that has followed saves is published before its process or a descendant opens the file for an edit, or changes it through another descriptor. This replaces the rule for `truncate` by name. | The offsets are those of a local disk, and the old bytes do not return. |
+| Otherwise the save of a change that can remove displaced bytes leaves a retained copy. The process's pending appends are saved first. | No byte vanishes. |
+| A handle that follows a save forgets the truncations that preceded those bytes. | An earlier `O_TRUNC` no longer removes them at the next save. |
+
+- **Rejected:** to publish the truncation with the first append. A killed `exec 3> f; echo a >> f` would then lose the previous revision, and `program > log` would end its rewrite early.
+- **Wrong guesses:** no retained copy seemed necessary once the truncation was published. With two resized descriptors, 4 programs then lost bytes that had been in a conflict copy before.
+  To publish another handle's truncation for a handle that had followed the same saves made needless conflict copies.
+- **Cost:** one more save, and one retained copy that is often needless, in such a sequence. That save ends the rewrite, so a later lost race of that descriptor gives `EIO` beside its conflict copy.
+- **Tests:** `TestLaterChangesUseTheOffsetsOfATruncationThatAppendsHaveFollowed`, `TestChangeThatCanRemoveDisplacedAppendsLeavesARetainedCopy` and `TestEarlierTruncationRemovesNoBytesThatItsHandleHasFollowed`. All failed before.

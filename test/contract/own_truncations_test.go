@@ -91,18 +91,97 @@ check_truncation("shortened", 0, 0, 5)`)
 	f.WaitForTree(e2e.Tree{"rewritten": "new", "appended": "new", "emptied": "new", "shortened": "new\x00\x00"})
 }
 
-func TestKnownBugSecondDescriptorResizesTheContentBeforeAnUnsavedTruncation(t *testing.T) {
-	devclustertest.ExpectViolation(t, "resize beside a followed truncation", e2e.UseSharedCluster(t).FindViolation("n", `
-write_file(local + "log", b"old")
-truncator = os.open(local + "log", os.O_WRONLY | os.O_TRUNC)
-write_file(local + "log", b"new", os.O_APPEND)
-os.ftruncate(truncator, 1)
-other = os.open(local + "log", os.O_WRONLY)
-os.ftruncate(other, 1)
+func TestLaterChangesUseTheOffsetsOfATruncationThatAppendsHaveFollowed(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
+def open_log(name):
+    write_file(local + name, b"old")
+    truncator = os.open(local + name, os.O_WRONLY | os.O_TRUNC)
+    write_file(local + name, b"new", os.O_APPEND)
+    return truncator
+
+truncator = open_log("resized")
+other = os.open(local + "resized", os.O_WRONLY)
+require_equal(os.fstat(other).st_size, 3)
+os.ftruncate(other, 2)
 os.fsync(truncator)
 os.close(other)
 os.close(truncator)
-print(read_file(local + "log").decode())`))
+
+truncator = open_log("overwritten")
+write_file(local + "overwritten", b"N", 0)
+write_file(local + "overwritten", b"er", os.O_APPEND)
+os.truncate(local + "overwritten", 4)
+os.close(truncator)
+
+write_file(local + "earlier open", b"")
+other = os.open(local + "earlier open", os.O_WRONLY)
+truncator = open_log("earlier open")
+os.ftruncate(other, 2)
+os.close(other)
+os.close(truncator)`)
+	f.Hosts[0].RunScript(`printf old > child; exec 3> child; printf new >> child; truncate -s 2 child; exec 3>&-`)
+	f.WaitForTree(e2e.Tree{"resized": "ne", "overwritten": "Newe", "earlier open": "ne", "child": "ne"})
+}
+
+// On a local disk the appended bytes follow the unsaved size, so these changes remove none of them.
+func TestChangeThatCanRemoveDisplacedAppendsLeavesARetainedCopy(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
+write_file(local + "truncated", b"old")
+rewriter = os.open(local + "truncated", os.O_WRONLY | os.O_TRUNC)
+os.write(rewriter, b"1")
+write_file(local + "truncated", b"new", os.O_APPEND)
+os.truncate(local + "truncated", 4)
+os.close(rewriter)
+
+write_file(local + "overwritten", b"")
+extender = os.open(local + "overwritten", os.O_WRONLY)
+os.ftruncate(extender, 3)
+write_file(local + "overwritten", b"new", os.O_APPEND)
+write_file(local + "overwritten", b"123", 0)
+os.close(extender)
+
+write_file(local + "unsaved", b"old")
+appender = os.open(local + "unsaved", os.O_WRONLY | os.O_APPEND)
+os.ftruncate(appender, 4)
+truncator = os.open(local + "unsaved", os.O_WRONLY | os.O_TRUNC)
+os.write(appender, b"new")
+os.truncate(local + "unsaved", 3)
+os.close(appender)
+os.close(truncator)`)
+	f.RequireRetainedCopies(e2e.RetainedCopies{
+		"truncated": {"oldnew"}, "overwritten": {"new"}, "unsaved": {"\x00\x00\x00\x00new"},
+	})
+}
+
+func TestEarlierTruncationRemovesNoBytesThatItsHandleHasFollowed(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
+write_file(local + "table", b"")
+extender = os.open(local + "table", os.O_WRONLY)
+os.ftruncate(extender, 4)
+truncator = os.open(local + "table", os.O_WRONLY | os.O_TRUNC)
+write_file(local + "table", b"new", 0)
+os.ftruncate(truncator, 5)
+os.close(extender)
+os.close(truncator)`)
+	f.WaitForTree(e2e.Tree{"table": "new\x00\x00"})
+}
+
+func TestWriteAfterATruncationByNameRestoresNoRemovedByte(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
+for name, flags in {"edited": os.O_RDWR, "rewritten": os.O_WRONLY | os.O_TRUNC, "created": os.O_WRONLY}.items():
+    if name != "created":
+        write_file(local + name, b"old content")
+    descriptor = os.open(local + name, flags | os.O_CREAT)
+    os.lseek(descriptor, 0, os.SEEK_END)
+    os.write(descriptor, b"discarded")
+    os.truncate(local + name, 0)
+    os.pwrite(descriptor, b"final", 0)
+    os.close(descriptor)`)
+	f.WaitForTree(e2e.Tree{"edited": "final", "rewritten": "final", "created": "final"})
 }
 
 func TestTruncationByNameDoesNotConflictWithItsOwnEarlierSaves(t *testing.T) {

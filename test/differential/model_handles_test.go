@@ -82,6 +82,8 @@ type handle struct {
 	inherited         *handle
 	inheritedRevision revision
 	inheritedBase     int
+	// hasLaterLock means that a process with this handle has been granted a lock since the open.
+	hasLaterLock bool
 	// openThread has made the open.
 	openThread int
 	// mayHaveEndedRewrite follows a truncation by path of the opener, which can count as a save of the handle.
@@ -285,7 +287,7 @@ func (m *model) readInheritedChanges(h *handle) prediction {
 	newer := h.file.revisions[h.inheritedBase+1:]
 	isUnsaved := len(newer) == 0 && other.isDirty() && len(other.changes) == len(seen.changes)
 	isSaved := len(newer) == 1 && !other.isDirty() && slices.Equal(newer[0].changes, seen.changes)
-	m.rejectIf(other.isStale() || !isUnsaved && !isSaved || m.grantTime > h.openTime)
+	m.rejectIf(other.isStale() || !isUnsaved && !isSaved || h.hasLaterLock)
 	return prediction{local: h.file.localContent, mount: seen.content}
 }
 
@@ -500,6 +502,15 @@ func (m *model) saveHandle(h *handle) {
 		saved.isRestoring = h.base < len(f.revisions)-1 && (newestSize < h.retainedSize || newestSize > len(h.content))
 		saved.replacesTruncation = h.base < len(f.revisions)-1 && f.getNewestContent() != ""
 		m.publishRevision(h, saved)
+	case h.mayBeLocked && intervening.mayBeLocked && h.removesUnchangedTail():
+		m.rejectIf(h.mayBeUnlocked || intervening.mayBeUnlocked || f.remover != nil)
+		saved.content = f.getNewestContent()[:h.retainedSize]
+		m.publishRevision(h, saved)
+	case h.mayBeLocked && h.isEditBesideExtensions():
+		m.rejectIf(h.mayBeUnlocked || h.isResized || h.isMapped || f.remover != nil ||
+			slices.ContainsFunc(f.revisions[h.base+1:], func(newer revision) bool { return newer.isResized || newer.isMapped }))
+		saved.content = h.applyWrites(f.getNewestContent())
+		m.publishRevision(h, saved)
 	case h.written&intervening.written == 0 && h.mayBeLocked && intervening.mayBeLocked:
 		m.rejectIf(h.mayBeUnlocked || h.isResized || h.isMapped || intervening.mayBeUnlocked)
 		saved.content = h.applyWrites(f.getNewestContent())
@@ -512,6 +523,25 @@ func (m *model) saveHandle(h *handle) {
 		m.loseToSave(h)
 	}
 	h.hasUnreadBase = false
+}
+
+// removesUnchangedTail reports whether h has only removed cells, but not all, and the newest revision ends with those.
+func (h *handle) removesUnchangedTail() bool {
+	base, newest := h.getBaseContent(), h.file.getNewestContent()
+	return h.written == 0 && h.isTruncated() && h.content != "" && len(h.content) == h.retainedSize &&
+		len(newest) == len(base) && strings.HasSuffix(newest, base[h.retainedSize:])
+}
+
+// isEditBesideExtensions reports whether h has only written cells of its base, and each newer revision only later ones.
+func (h *handle) isEditBesideExtensions() bool {
+	previous := h.getBaseContent()
+	for _, newer := range h.file.revisions[h.base+1:] {
+		if newer.written&makeCells(0, len(previous)) != 0 || !strings.HasPrefix(newer.content, previous) {
+			return false
+		}
+		previous = newer.content
+	}
+	return h.written != 0 && !h.isTruncated() && len(h.content) == len(h.getBaseContent())
 }
 
 // mayMergeWithTruncations reports whether lock holders have shortened the file since the base of h, and have kept the

@@ -138,7 +138,12 @@ func (m *model) requestLock(h *handle, o operation) (errno string) {
 		}
 		h.conflictCopy = nil
 	}
-	m.grants, m.grantTime = append(m.grants, requested), m.time
+	m.grants = append(m.grants, requested)
+	for _, f := range m.allFiles {
+		for _, other := range f.handles {
+			other.hasLaterLock = other.hasLaterLock || other.opener == m.caller || m.caller.hasHandle(other)
+		}
+	}
 	m.advanceReaders(h.file, isHolder)
 	for _, other := range h.file.handles {
 		if other == h || o.Call == "setlk" && other.opener == m.caller {

@@ -41,8 +41,6 @@ type model struct {
 	allFiles []*file
 	copies   []*string
 	grants   []*grant
-	// grantTime is that of the latest grant.
-	grantTime int
 	// mappings lists the ids in process.descriptors that are mappings.
 	mappings []int
 	// time counts operations. thread and caller make the current one.

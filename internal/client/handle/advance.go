@@ -36,6 +36,8 @@ type Advance struct {
 	HoldsLock bool
 	// LockFiles lists the locked files for ByOtherLock.
 	LockFiles []model.InodeID
+	// HasSameTail means that the bytes which the handle has truncated are known to be equal in the newer revision.
+	HasSameTail bool
 	// isFollowing means that FollowSave checks that the writes of earlier saves are kept.
 	isFollowing bool
 }
@@ -137,7 +139,8 @@ func (h *Handle) AdvanceTo(newer *model.Snapshot, advance Advance) bool {
 	next := newDraft(*newer)
 	if !advance.Cause.isOwn() || !h.isTruncatedAway {
 		next = h.rebaseOnto(next)
-		next.isOvertaken = h.IsTruncated() && (h.isOvertaken || len(h.listChanges(newer, h.retained, endOfFile)) > 0)
+		hasNewTail := !advance.HasSameTail && len(h.listChanges(newer, h.retained, endOfFile)) > 0
+		next.isOvertaken = h.IsTruncated() && (h.isOvertaken || hasNewTail)
 	}
 	h.moveTo(next, advance.Cause)
 	return true

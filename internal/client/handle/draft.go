@@ -122,6 +122,11 @@ func (d *draft) HasOnlySavedWrites() bool { return d.hasOnlySavedWrites }
 // IsBare reports whether the only change is a create, a truncation or an extension.
 func (d *draft) IsBare() bool { return d.kind == Resized }
 
+// IsTailRemoval reports whether the only change is a truncation that keeps some bytes.
+func (d *draft) IsTailRemoval() bool {
+	return d.IsBare() && d.IsTruncated() && d.size == d.retained && d.size > 0
+}
+
 // IsEmptied reports whether the draft has no content and no writes.
 func (d *draft) IsEmptied() bool { return d.size == 0 && !d.HasWrites() }
 

@@ -217,8 +217,8 @@ func (h *Handle) Write(write Write, modifyTime int64) {
 // Resize is ftruncate. h must not be Saving.
 func (h *Handle) Resize(size uint64, modifyTime int64) {
 	h.DropOvertakenTruncation()
-	if size == 0 && h.unread.isSuperseded { // The program itself gives up the dropped writes.
-		h.unread = unreadBytes{}
+	if size == 0 {
+		h.ForgetSupersededWrites()
 	}
 	if !h.beginChange(false, modifyTime) {
 		return

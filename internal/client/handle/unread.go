@@ -81,6 +81,16 @@ func (h *Handle) recordReplacedRange(start, end uint64) {
 	}
 }
 
+// MarkUnprovenChange makes the revision that the next save of h replaces a retained copy, unless h is under a lock.
+func (h *Handle) MarkUnprovenChange() { h.replacesUnproven = true }
+
+// ForgetSupersededWrites records that the program of h has itself given up the writes that an advance has dropped.
+func (h *Handle) ForgetSupersededWrites() {
+	if h.unread.isSuperseded {
+		h.unread = unreadBytes{}
+	}
+}
+
 // recordUnreadBytes precedes the advance of h to next.
 func (h *Handle) recordUnreadBytes(next *draft, cause Cause) {
 	unread, suspect := &h.unread, h.suspectRead

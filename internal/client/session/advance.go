@@ -248,6 +248,12 @@ func (h *openHandle) advanceTo(ctx context.Context, newer *model.Snapshot, advan
 	if !isPermitted {
 		return err
 	}
+	if h.IsTailRemoval() {
+		advance.HasSameTail, err = h.hasSameTail(newer)
+		if err != nil || advance.Cause == handle.ByMerge && !advance.HasSameTail {
+			return err
+		}
+	}
 	differs, err := h.compareExtents(newer, append(h.ListOverlaps(newer), h.listStoredPageOverlaps(newer)...))
 	if !differs {
 		h.changeContent(func() bool { return h.AdvanceTo(newer, advance) })
@@ -255,12 +261,25 @@ func (h *openHandle) advanceTo(ctx context.Context, newer *model.Snapshot, advan
 	return err
 }
 
+// hasSameTail reports whether only lock holders have saved between the base of h and newer, and have changed neither
+// the size nor a byte that h has truncated. An export makes every byte look changed.
+func (h *openHandle) hasSameTail(newer *model.Snapshot) (bool, error) {
+	base := &h.Base().Stat
+	if newer.Stat.Size != base.Size || newer.Stat.UnmergeableRevision > base.Revision {
+		return false, nil
+	}
+	differs, err := h.compareExtents(newer, h.ListChanges(newer).Clip(h.Size(), base.Size))
+	return !differs, err
+}
+
 // compareExtents is compareRange for parts of newer and the base of h.
 func (h *openHandle) compareExtents(newer *model.Snapshot, parts model.Extents) (differs bool, err error) {
 	base := *h.Base()
 	for _, part := range parts {
-		// Only an export, which turns holes into zeros, can add bytes that equal those of the base.
-		if part.End() > base.Stat.Size && part.Object == nil {
+		// Only an export, which turns holes into zeros, can add bytes that equal those of the base. A gateway sends the
+		// object of a small file as inline bytes.
+		mayBeExported := part.Object != nil || part.Chunk == nil && newer.Stat.Size <= model.MaxInlineBytes
+		if part.End() > base.Stat.Size && !mayBeExported {
 			return true, nil
 		}
 		differs, err = h.compareRange(base.Extents, newer.Extents, part.Offset, part.End())
@@ -405,7 +424,13 @@ func (h *openHandle) followSave(saved *handle.Saved, relatives []ActorID, isImpl
 				HoldsLock: other.isLockedBy(other.opener),
 				IsLater:   other.authors.lastSequence > h.saving.lastSequence, LaterSize: h.writing.laterSize,
 			}
-			other.changeContent(func() bool { return other.FollowSave(saved, following) })
+			other.changeContent(func() bool {
+				hasFollowed := other.FollowSave(saved, following)
+				if hasFollowed { // A truncation that has preceded the saved bytes must not remove them from other either.
+					other.writing.laterSize = max(other.writing.laterSize, following.LaterSize)
+				}
+				return hasFollowed
+			})
 		}
 	}
 }

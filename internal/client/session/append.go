@@ -103,6 +103,7 @@ func (h *openHandle) appendPart(caller Caller, data []byte) error {
 		return errFileTooLarge
 	}
 	return h.applyChange(caller, func() error {
+		h.recordDisplacedAppend()
 		h.bufferBytes(data, appendOffset)
 		h.scheduleAppendSave()
 		return h.compactWrites()

@@ -26,6 +26,8 @@ type inode struct {
 	removal    removal
 	// extended is what the host has last learned of the user.* attributes. A gateway keeps none without a name.
 	extended []model.ExtendedAttribute
+	// hasDisplacedAppends means that the file can have appended bytes at other offsets than their program assumes.
+	hasDisplacedAppends bool
 
 	// writers is the part of handles that is open for writing.
 	handles, writers []*openHandle

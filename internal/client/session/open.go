@@ -185,6 +185,12 @@ func (f *File) finishOpen(ctx context.Context, caller Caller, options *OpenOptio
 	if options.Truncate {
 		return h.truncateAtOpen(ctx, caller)
 	}
+	if options.Write && !options.Append {
+		err := h.saveFollowedTruncation(ctx, caller)
+		if err != nil {
+			return err
+		}
+	}
 	h.previewWriters()
 	if needsNewest && options.IsInherited != nil && !s.config.SharesOpens {
 		h.inheritChanges(options.IsInherited)

@@ -512,6 +512,9 @@ func (h *openHandle) finishSave(ctx context.Context, pending *pendingSave, reply
 	saved := h.FinishSave(request, reply)
 	h.saving.lastSequence = h.authors.lastSequence
 	h.forgetChanges()
+	if reply.Outcome == protocol.OutcomeApplied && request.LastRead.IsUnproven { // The retained copy has the saved ones.
+		file.hasDisplacedAppends = file.hasDisplacedAppends && slices.ContainsFunc(file.writers, (*openHandle).isAppending)
+	}
 	if reply.Snapshot.Stat.Inode == file.Ref.Inode {
 		file.recordStat(reply.Location, &reply.Snapshot.Stat)
 		delete(s.unreportedLosses, file.Ref.Inode)

@@ -148,9 +148,11 @@ func (a *submission) removeCause(ctx context.Context, request *protocol.SaveRequ
 }
 
 // rebaseLockedWrites follows the refusal to merge request, and reports whether h has advanced. A gateway remembers
-// only the latest written ranges, so h compares the bytes if only lock holders have saved since.
+// only the latest written ranges, so h compares the bytes if the newer saves are all locked, or all appends.
 func (h *openHandle) rebaseLockedWrites(ctx context.Context, request *protocol.SaveRequest) bool {
-	if !request.Locked || request.Unfinished || len(request.Writes) == 0 || request.Retained < request.BaseSize {
+	isEdit := len(request.Writes) > 0 && request.Retained == request.BaseSize
+	isTailRemoval := h.IsTailRemoval() && !h.session.config.KeepsViews
+	if !request.Locked || request.Unfinished || !isEdit && !isTailRemoval {
 		return false
 	}
 	advance := handle.Advance{Cause: handle.ByMerge}
@@ -158,8 +160,9 @@ func (h *openHandle) rebaseLockedWrites(ctx context.Context, request *protocol.S
 	if newer == nil {
 		return false
 	}
-	// A gateway records no ranges for the appends that were made without a lock.
-	isExtended := h.session.config.KeepsViews && newer.Stat.AppendBase <= request.Base
+	// A gateway records no ranges for the appends that were made without a lock. They race with another extension.
+	isInPlace := request.Size == request.BaseSize || h.session.config.KeepsViews
+	isExtended := isInPlace && newer.Stat.AppendBase <= request.Base
 	if newer.Stat.UnmergeableRevision > request.Base && !isExtended || h.advanceTo(ctx, newer, advance) != nil {
 		return false
 	}

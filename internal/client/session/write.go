@@ -152,31 +152,18 @@ func (f *File) SetSize(caller Caller, size uint64) error {
 	})
 }
 
-// SaveFollowedTruncation precedes a truncation by name of the file id. It publishes the caller's truncation that saves
-// have followed, because the newest revision still has the removed bytes before those that the new size refers to.
-func (s *Session) SaveFollowedTruncation(caller Caller, id model.InodeID) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	isDue := func(h *openHandle) bool {
-		isCurrent := h.Base().Stat.Revision >= h.inode.newest.Revision // Otherwise its save would be a conflict copy.
-		return h.opener == caller.Actor && h.hasChanges() && h.HasOnlySavedWrites() && isCurrent
-	}
-	due := cmp.Or(s.inodes[id], &inode{}).listWriters(isDue)
-	if len(due) == 0 {
-		return nil
-	}
-	latest := slices.MaxFunc(due, func(a, b *openHandle) int { // The others follow its save.
-		return cmp.Compare(a.authors.lastSequence, b.authors.lastSequence)
-	})
-	return s.finishCall(caller, latest.save(s.remote.NewCallContext(), &saveOptions{caller: caller}))
-}
-
 // RepeatSize follows the save of a truncation by name, which caller has made through f. The handles with unsaved
-// changes of caller get that size too, since their saves would undo it.
+// changes of caller get that size too, since their saves would undo it. Those that have lost all their writes to it
+// continue from the truncated file.
 func (f *File) RepeatSize(caller Caller, size uint64) (err error) {
 	s := f.session
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, h := range f.handle.inode.writers {
+		if h.opener == caller.Actor && h.IsAt(f.handle.Base().Stat.Revision) {
+			h.ForgetSupersededWrites()
+		}
+	}
 	undoesSize := func(h *openHandle) bool {
 		isOwn := h.opener == caller.Actor || h.authors.includes(Caller{Actor: caller.Actor})
 		return h != f.handle && isOwn && h.IsWritable() && h.hasChanges() && h.Kind() != handle.Appended &&
@@ -328,6 +315,9 @@ func (h *openHandle) prepareChange(ctx context.Context, caller Caller, changed s
 		return err
 	}
 	err = h.savePreviewedWriter(ctx, changed.offset)
+	if err == nil {
+		err = h.protectDisplacedBytes(ctx, caller, changed)
+	}
 	if err != nil {
 		return err
 	}

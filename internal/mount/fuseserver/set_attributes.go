@@ -193,10 +193,7 @@ func (s *server) truncateFile(input *fuse.SetAttrIn, target *attributeTarget, si
 		err := opened.recordFencing(target.header, setSize(opened.file))
 		return opened.file.GetStat(), err
 	}
-	err := s.session.SaveFollowedTruncation(truncater, target.stat.Inode)
-	if err != nil {
-		return model.Stat{}, err
-	}
+	var err error
 	file := target.file
 	if file == nil || !target.isWritable || file.GetOpener() != truncater.Actor {
 		checkAccess := func(attributes model.Attributes) error {
