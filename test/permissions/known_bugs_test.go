@@ -34,17 +34,6 @@ func TestKnownBugUnreadObjectOfTheSecondOfAChmodInheritsTheNewMode(t *testing.T)
 	expectOpenedFile(f, "unread object of the second of a chmod", "data/doc")
 }
 
-func TestKnownBugClusterThatIsLostAfterTheDeleteOfAMarkerOpensItsFiles(t *testing.T) {
-	f := e2e.StartSmallCluster(t)
-	f.Hosts[0].RunScript("mkdir -m 700 data")
-	f.ImportObject("data/doc", "secret")
-	f.RunTool("sync", f.Directory)
-	f.Cluster.Gateways[0].Kill()
-	f.DeleteObject("data/")
-	f.StartSuccessorCluster()
-	expectOpenedFile(f, "deleted marker before the loss of a cluster", "data/doc")
-}
-
 func TestKnownBugVersionThatIsErasedWithoutAnEventPassesOnNoPermissions(t *testing.T) {
 	f := e2e.StartSmallCluster(t)
 	f.Cluster.Gateways[0].Kill()

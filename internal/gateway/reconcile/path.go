@@ -72,6 +72,9 @@ func (s *Service) syncPath(ctx context.Context, names []string) error {
 		err = s.AwaitExport(ctx, model.FileRef{Location: entry.Location, Inode: entry.Stat.Inode})
 	}
 	prefix := keymap.DecodePrefix(names)
+	if err == nil && entry == nil && prefix != "" { // The exports into a removed directory can be in flight.
+		err = s.awaitMarks(ctx, prefix)
+	}
 	if err == nil && prefix != "" {
 		err = s.newSyncRepair().AuditKey(ctx, prefix[:len(prefix)-1])
 	}

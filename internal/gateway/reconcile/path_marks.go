@@ -46,8 +46,19 @@ func (s *Service) awaitMarks(ctx context.Context, prefix string) error {
 }
 
 func (s *Service) visitMarks(ctx context.Context, prefix string, visit func(key string)) error {
+	// The copy of a move can be in flight although its file has been removed since.
+	err := s.visitMarksOfClass(ctx, keytable.ClassMove, prefix, visit)
+	if err != nil {
+		return err
+	}
+	return s.visitMarksOfClass(ctx, keytable.ClassOrdinary, prefix, visit)
+}
+
+func (s *Service) visitMarksOfClass(
+	ctx context.Context, class keytable.Class, prefix string, visit func(key string),
+) error {
 	for index := range s.node.ShardCount() {
-		query := keytable.MarkQuery{Class: keytable.ClassOrdinary, After: prefix, Limit: 256}
+		query := keytable.MarkQuery{Class: class, After: prefix, Limit: 256}
 		for hasMore := true; hasMore; {
 			page, err := keytable.ListMarks.Call(ctx, s.node, statemachine.ShardID(index+1), &query)
 			if err != nil {

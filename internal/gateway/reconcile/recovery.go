@@ -7,6 +7,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/gateway/content"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/gateway/state/keytable"
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
@@ -38,4 +39,26 @@ func (s *Service) PrepareUpload(
 	ctx context.Context, key string, source namespace.ExportSource, replaced model.VersionID,
 ) (*content.Upload, error) {
 	return s.engine.PrepareUpload(ctx, key, source, replaced)
+}
+
+// FindContinuity is engine.Engine.FindContinuity.
+func (s *Service) FindContinuity(ctx context.Context, prefix string, since time.Time) (engine.Continuity, error) {
+	return s.engine.FindContinuity(ctx, prefix, since)
+}
+
+// FindDeletedPermissions is engine.Engine.FindDeletedPermissions.
+func (s *Service) FindDeletedPermissions(
+	ctx context.Context, prefix string, inherited model.Attributes,
+) (_ *model.Attributes, isProven bool, _ error) {
+	return s.engine.FindDeletedPermissions(ctx, prefix, inherited)
+}
+
+// ReadStoredInheritance is engine.Engine.ReadStoredInheritance.
+func (s *Service) ReadStoredInheritance(ctx context.Context, prefix string) (*engine.StoredInheritance, error) {
+	return s.engine.ReadStoredInheritance(ctx, prefix)
+}
+
+// ReadMarkerInheritance is engine.Engine.ReadMarkerInheritance.
+func (s *Service) ReadMarkerInheritance(ctx context.Context, marker *bucket.Object) (*engine.StoredInheritance, error) {
+	return s.engine.ReadMarkerInheritance(ctx, marker)
 }

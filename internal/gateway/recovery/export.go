@@ -29,7 +29,7 @@ import (
 
 const (
 	// causeRecovery is the cause of a conflict copy that holds a RecoveredSave.
-	causeRecovery = "recovery"
+	causeRecovery = namespace.CauseRecovery
 	// A write under writeProbePrefix tells the refusal of one key from that of all writes.
 	writeProbePrefix = keymap.ReservedPrefix + "recovery-probe-"
 	// ownerModeMask restricts a copy outside the directory that protected its content.
@@ -301,14 +301,16 @@ func (s *Server) storeSave(
 			}
 			return &current.ObjectRef, nil
 		}
-		if stored, err := s.replaceVersion(ctx, key, source, current); !status.Is(err, status.Stale) {
+		if stored, err := s.replaceVersion(ctx, key, source, current, nil); !status.Is(err, status.Stale) {
 			return stored, err
 		}
 	}
 }
 
+// replaceVersion gives a marker the list former, unless that is empty.
 func (s *Server) replaceVersion(
 	ctx context.Context, key string, source *namespace.ExportSource, current *bucket.Object,
+	former []namespace.FormerPermissions,
 ) (*model.ObjectRef, error) {
 	upload, err := s.Syncer.PrepareUpload(ctx, key, *source, current.Version)
 	if err == nil {
@@ -316,6 +318,9 @@ func (s *Server) replaceVersion(
 	}
 	if err != nil {
 		return nil, err
+	}
+	if len(former) > 0 && s.Node.Router().Topology().GetClusterVersion() >= 5 {
+		upload.UserMetadata[engine.FormerPermissionsMetadataName] = engine.FormatPermissionList(former)
 	}
 	upload.Condition.ETag = current.ETag
 	stored, err := retryKeyRequest(ctx, s, key, func() (model.ObjectRef, error) {
@@ -364,7 +369,11 @@ func (e *entryExporter) exportMarker(ctx context.Context, source *namespace.Expo
 				return nil
 			}
 		}
-		if e.result.Stored, err = e.replaceVersion(ctx, e.key, source, current); !status.Is(err, status.Stale) {
+		former, err := e.listFormerPermissions(ctx, source, current)
+		if err != nil {
+			return err
+		}
+		if e.result.Stored, err = e.replaceVersion(ctx, e.key, source, current, former); !status.Is(err, status.Stale) {
 			return err
 		}
 	}
@@ -374,10 +383,16 @@ func (e *entryExporter) exportMarker(ctx context.Context, source *namespace.Expo
 func (e *entryExporter) mergePermissions(
 	ctx context.Context, source *namespace.ExportSource, current *bucket.Object,
 ) (bool, error) {
+	attributes := &source.Snapshot.Stat.Attributes
+	if current.Version == "" && e.order.IsDeletedLater && !source.NeedsMetadata {
+		plan := &markerPlan{permissions: attributes.GetPermissions()}
+		err := e.restrictRemovedMarker(ctx, plan, current)
+		e.applyMarkerPlan(attributes, plan)
+		return true, err
+	}
 	if current.Version == "" || current.Size > 0 || current.Refusal != nil {
 		return current.Version == "", current.Refusal
 	}
-	attributes := &source.Snapshot.Stat.Attributes
 	if version := source.Sync.Source; source.NeedsMetadata && version != nil {
 		marker, err := e.Bucket.Head(ctx, version.Key, version.Version)
 		if status.Is(err, status.NotFound) {
@@ -399,14 +414,16 @@ func (e *entryExporter) mergePermissions(
 		if isSuperseded || err != nil {
 			return false, err
 		}
-		common := attributes.Intersect(stored)
-		sticky := (attributes.Mode | stored.Mode) & syscall.S_ISVTX
-		common.Mode = common.Mode&attributes.Mode&stored.Mode | sticky
-		e.result.Save.LossCause = fmt.Sprintf("the directory had %s and its marker %s; it gets %s, which exposes neither",
-			formatPermissions(*attributes), formatPermissions(stored), formatPermissions(common))
-		protocol.SetPermissions.Copy(attributes, &common)
+		plan := &markerPlan{permissions: attributes.GetPermissions()}
+		plan.restrictTo(stored, "its marker")
+		e.applyMarkerPlan(attributes, plan)
 	}
 	return stored.GetPermissions() != attributes.GetPermissions(), nil
+}
+
+func (e *entryExporter) applyMarkerPlan(attributes *model.Attributes, plan *markerPlan) {
+	e.result.Save.LossCause = plan.lossCause
+	protocol.SetPermissions.Copy(attributes, &plan.permissions)
 }
 
 // intersectModes returns the mode of a directory that had surviving and whose marker has stored, and its

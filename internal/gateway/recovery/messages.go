@@ -137,6 +137,10 @@ type exportOrder struct {
 	ExportedInode model.InodeID
 	// UncheckedPrefixes are those that the walk of a move has yet to give the directory.
 	UncheckedPrefixes []namespace.UncheckedPrefix
+	// FormerPermissions are those of the directory's entry. IsDeletedLater means that the lost gateways can have exported
+	// the key after the last surviving change, and that it is deleted. Only a marker has either.
+	FormerPermissions []namespace.FormerPermissions
+	IsDeletedLater    bool
 }
 
 // permissionOrder names the entries after the name After in Directory, whose own entry is at Location.
@@ -151,6 +155,11 @@ type permissionOrder struct {
 	NeedsMarker bool
 	// Permissions are those of the entry at Location. They are nil for a later page, and for a directory without an entry.
 	Permissions *model.Attributes
+	// FormerPermissions are those of that entry. IsInherited means that the directory has no permissions of its own.
+	FormerPermissions []namespace.FormerPermissions
+	IsInherited       bool
+	// Ancestor, if set, has the further permissions that the former ones of a new marker can give the entries.
+	Ancestor *model.Attributes
 }
 
 type exportResult struct {

@@ -146,8 +146,8 @@ func (z UndeletedKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *exportOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Location")
@@ -186,6 +186,15 @@ func (z *exportOrder) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerPermissions)))
+	for za0002 := range z.FormerPermissions {
+		o, err = z.FormerPermissions[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerPermissions", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsDeletedLater)
 	return
 }
 
@@ -289,6 +298,35 @@ func (z *exportOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerPermissions")
+			return
+		}
+		if cap(z.FormerPermissions) >= int(zb0003) {
+			z.FormerPermissions = (z.FormerPermissions)[:zb0003]
+		} else {
+			z.FormerPermissions = make([]namespace.FormerPermissions, zb0003)
+		}
+		for za0002 := range z.FormerPermissions {
+			bts, err = z.FormerPermissions[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerPermissions", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDeletedLater, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDeletedLater")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -319,6 +357,11 @@ func (z *exportOrder) Msgsize() (s int) {
 	for za0001 := range z.UncheckedPrefixes {
 		s += z.UncheckedPrefixes[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.FormerPermissions {
+		s += z.FormerPermissions[za0002].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -622,8 +665,8 @@ func (z *inspectedKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *permissionOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -652,6 +695,24 @@ func (z *permissionOrder) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Permissions.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Permissions")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerPermissions)))
+	for za0001 := range z.FormerPermissions {
+		o, err = z.FormerPermissions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerPermissions", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsInherited)
+	if z.Ancestor == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Ancestor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ancestor")
 			return
 		}
 	}
@@ -745,6 +806,54 @@ func (z *permissionOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerPermissions")
+			return
+		}
+		if cap(z.FormerPermissions) >= int(zb0002) {
+			z.FormerPermissions = (z.FormerPermissions)[:zb0002]
+		} else {
+			z.FormerPermissions = make([]namespace.FormerPermissions, zb0002)
+		}
+		for za0001 := range z.FormerPermissions {
+			bts, err = z.FormerPermissions[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerPermissions", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsInherited, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsInherited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Ancestor = nil
+		} else {
+			if z.Ancestor == nil {
+				z.Ancestor = new(model.Attributes)
+			}
+			bts, err = z.Ancestor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ancestor")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -770,6 +879,16 @@ func (z *permissionOrder) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Permissions.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.FormerPermissions {
+		s += z.FormerPermissions[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
+	if z.Ancestor == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Ancestor.Msgsize()
 	}
 	return
 }

@@ -114,6 +114,8 @@ type unstoredPermissions struct {
 	isChanged bool
 	// isUnverified means that permissions are only inherited, and the older versions of key can store others.
 	isUnverified bool
+	// former is the list for a marker.
+	former []namespace.FormerPermissions
 }
 
 func (s *Server) selectExposedEntries(
@@ -123,6 +125,10 @@ func (s *Server) selectExposedEntries(
 	if order.Inherited != nil {
 		defaults = defaults.InheritFrom(*order.Inherited)
 	}
+	ancestorDefaults := defaults
+	if order.Ancestor != nil {
+		ancestorDefaults = s.Syncer.GetDefaults().InheritFrom(*order.Ancestor)
+	}
 	for _, entry := range page.Entries {
 		// A file that was renamed away and back has an author, but no export.
 		if entry.Stat.Revision == entry.Stat.ImportRevision {
@@ -130,10 +136,18 @@ func (s *Server) selectExposedEntries(
 		}
 		permissions, isUnstored := entry.Stat.Attributes.GetPermissions(), defaults.WouldChange(&entry)
 		isUnstored = isUnstored || engine.IsUnverified(&entry) && permissions.IsExposedBy(defaults.File)
+		isUnstored = isUnstored || order.Ancestor != nil && ancestorDefaults.NeedsProtection(&entry)
 		if entry.Stat.Kind == model.KindDirectory {
 			child := permissionOrder{
 				Directory: entry.Stat.Inode, Location: entry.Location, Inherited: order.Inherited, NeedsMarker: isUnstored,
-				Permissions: &permissions,
+				Permissions: &permissions, FormerPermissions: entry.Sync.FormerPermissions,
+				IsInherited: entry.Stat.PermissionSource == model.PermissionsInherited,
+			}
+			if child.IsInherited {
+				child.Ancestor = order.Ancestor
+			}
+			if isUnstored && child.IsInherited {
+				child.Ancestor = &ancestorDefaults.Directory
 			}
 			if isUnstored {
 				child.Inherited = &permissions
@@ -147,25 +161,11 @@ func (s *Server) selectExposedEntries(
 		}
 	}
 	if page.Next != "" {
-		next = append(next, permissionOrder{Directory: order.Directory, After: page.Next, Inherited: order.Inherited})
+		next = append(next, permissionOrder{
+			Directory: order.Directory, After: page.Next, Inherited: order.Inherited, Ancestor: order.Ancestor,
+		})
 	}
 	return files, next
-}
-
-func (s *Server) storeDirectoryPermissions(
-	ctx context.Context, caller shard.RecoveryCaller, order *permissionOrder,
-) error {
-	if order.Directory == model.RootDirectory {
-		return s.Syncer.StoreFirstRootPermissions(ctx, *order.Inherited)
-	}
-	// A marker would restore a directory whose keys have all been deleted or moved.
-	if page, err := s.Bucket.List(ctx, bucket.ListRequest{Prefix: order.Prefix, Limit: 1}); err != nil &&
-		!admin.IsKeyRefused(err) {
-		return err
-	} else if err == nil && len(page.Versions) == 0 && !page.IsTruncated {
-		return nil
-	}
-	return s.storeKeyPermissions(ctx, caller, &unstoredPermissions{key: order.Prefix, permissions: *order.Inherited})
 }
 
 // updateRootPermissions exports a change of the root that the bucket lacks. If its shard is behind, the bucket can have
@@ -216,7 +216,7 @@ func (s *Server) storeKeyPermissions(
 		(protocol.SetPermissions &^ kept.Missing).Copy(&unstored.permissions, &kept.Attributes)
 	}
 	if refusal == nil && !isOutdated {
-		refusal = s.addPermissions(ctx, unstored.key, unstored.permissions)
+		refusal = s.addPermissions(ctx, unstored)
 	}
 	if !admin.IsKeyRefused(refusal) {
 		return refusal
@@ -269,8 +269,9 @@ func (s *Server) isOutdated(ctx context.Context, unstored *unstoredPermissions) 
 	return false, nil
 }
 
-// addPermissions stores those of permissions that the object at key lacks: in a record, or in a marker.
-func (s *Server) addPermissions(ctx context.Context, key string, permissions model.Attributes) error {
+// addPermissions stores those of unstored that the object at its key lacks: in a record, or in a marker.
+func (s *Server) addPermissions(ctx context.Context, unstored *unstoredPermissions) error {
+	key, permissions := unstored.key, unstored.permissions
 	for {
 		current, err := s.headRecoveredKey(ctx, key)
 		if err != nil {
@@ -298,7 +299,7 @@ func (s *Server) addPermissions(ctx context.Context, key string, permissions mod
 		default:
 			return nil
 		}
-		if _, err := s.replaceVersion(ctx, key, source, current); !status.Is(err, status.Stale) {
+		if _, err := s.replaceVersion(ctx, key, source, current, unstored.former); !status.Is(err, status.Stale) {
 			return err
 		}
 	}

@@ -182,6 +182,9 @@ func (p *exportPlan) makeOrder(location model.Location) exportOrder {
 	order := exportOrder{Location: location}
 	if node := p.tree[location.Directory]; node != nil {
 		order.Prefix, order.UncheckedPrefixes = node.prefix, node.pendingPrefixes
+		if location.Name == "" {
+			order.FormerPermissions = node.formerPermissions
+		}
 	}
 	return order
 }
@@ -292,13 +295,18 @@ func (p *exportPlan) isUnlinked(key *inspectedKey) bool {
 	return key.IsUnlinked || key.Owner != nil && p.findLastReplacer(key.Owner.Inode) == 0
 }
 
+// isDeletedLater reports whether the lost gateways can have exported file, whose key has been deleted since.
+func (p *exportPlan) isDeletedLater(key *inspectedKey, file *survivingFile) bool {
+	completeUntil, isBehind := p.completeUntil[file.getShard()]
+	return isBehind && key.UnknownDeleteTime > max(0, completeUntil-int64(maxStoreClockSkew))
+}
+
 // precedesFile reports whether the current version of key, or its absence, is known to be older than the name of file.
 func (p *exportPlan) precedesFile(key *inspectedKey, file *survivingFile) bool {
 	referrers := p.referrers[file.key]
-	completeUntil, isBehind := p.completeUntil[file.getShard()]
+	_, isBehind := p.completeUntil[file.getShard()]
 	if key.Current.Version == "" {
-		isDeletedLater := isBehind && key.UnknownDeleteTime > max(0, completeUntil-int64(maxStoreClockSkew))
-		return !isDeletedLater && (key.IsKnown || !slices.Contains(referrers, file))
+		return !p.isDeletedLater(key, file) && (key.IsKnown || !slices.Contains(referrers, file))
 	}
 	return p.isUnlinked(key) || key.IsKnown && (!isBehind || p.getKeyShard(file.key) == file.getShard()) ||
 		key.Owner != nil && slices.Contains(p.formerShards[key.Owner.Inode], file.getShard()) ||
@@ -326,6 +334,7 @@ func (p *exportPlan) runExportPass(
 			continue
 		}
 		order.NeedsBackup = order.NeedsBackup && !isMarkerVersion(&key.Current)
+		order.IsDeletedLater = order.Location.Name == "" && p.isDeletedLater(key, file)
 		isTaken[file.key], fileAt[order.Location] = true, file
 		orders[file.getShard()] = append(orders[file.getShard()], order)
 	}

@@ -18,6 +18,8 @@ type directoryNode struct {
 	renameCount uint64
 	// stat is the DirectoryStat of the entry at location, or nil.
 	stat *model.Stat
+	// formerPermissions are those of that entry.
+	formerPermissions []namespace.FormerPermissions
 	// The next three are those of the record, if hasRecord is set.
 	prefix    string
 	order     namespace.PrefixOrder
@@ -32,7 +34,7 @@ func (t directoryTree) addRemainder(remainder *namespace.Remainder) {
 	for _, entry := range remainder.Entries {
 		node := t.addLocation(entry.File, entry.RenameCount)
 		if entry.RenameCount == node.renameCount {
-			node.stat = entry.DirectoryStat
+			node.stat, node.formerPermissions = entry.DirectoryStat, entry.Sync.FormerPermissions
 		}
 		if unchecked := entry.Sync.UncheckedRename; unchecked != nil {
 			node.pendingPrefixes = append(node.pendingPrefixes, *unchecked)

@@ -357,6 +357,10 @@ func (r *Report) Print(output io.Writer) {
 	for _, shard := range r.Shards {
 		fmt.Fprintf(output, "%d\t%s\n", shard.Shard, admin.FormatTime(shard.CompleteUntil))
 	}
+	if len(r.Shards) > 0 {
+		fmt.Fprintln(output, "An upload or a directory that has only inherited its permissions can get those of another "+
+			"directory above it, if one was changed later.")
+	}
 	if len(r.DependentShards) > 0 {
 		fmt.Fprintln(output, "\nThese shards kept their majority, but had passed changes to the lost gateways. "+
 			"A file that was removed or renamed later can be back under its old name.\nSHARD\tCOMPLETE UNTIL")

@@ -246,6 +246,12 @@ func (e *Engine) setMetadata(ctx context.Context, entries []bucketsync.EntrySumm
 		if err != nil {
 			return IgnoreStale(err)
 		}
+		if objects[index] == nil && !entries[index].Sync.KeepsPermissions {
+			err = e.applyDeletedMarker(ctx, subdirectory, metadata)
+		}
+		if err != nil {
+			return err
+		}
 		return e.applyFormerRecord(ctx, subdirectory.Prefix, metadata)
 	})
 	hasNews := false

@@ -38,7 +38,7 @@ func (e *Engine) readPermissionHistory(ctx context.Context, prefix string) (hist
 	}
 	var locations []model.Location
 	_, _, err := e.findDefaults(ctx, prefix, func(ctx context.Context, location model.Location) (model.Stat, error) {
-		stat, err := e.LookupName(ctx, location)
+		stat, err := e.lookupAfterFirstRead(ctx, location)
 		if stat.PermissionSource == model.PermissionsOwn {
 			locations = []model.Location{location}
 		} else if locations != nil {
@@ -58,6 +58,19 @@ func (e *Engine) readPermissionHistory(ctx context.Context, prefix string) (hist
 		}
 	}
 	return history, err
+}
+
+// lookupAfterFirstRead is LookupName, whose cache can still say that a marker is unread. It reads no marker.
+func (e *Engine) lookupAfterFirstRead(ctx context.Context, location model.Location) (model.Stat, error) {
+	stat, err := e.LookupName(ctx, location)
+	if err != nil || stat.PermissionSource != model.PermissionsUnknown {
+		return stat, err
+	}
+	entry, err := e.GetSummary(ctx, location)
+	if entry == nil || entry.NeedsMetadata {
+		return stat, err
+	}
+	return entry.Stat, nil
 }
 
 // applyTo gives the permissions in missing of attributes, which belong to a key of kind, their values at creationTime.
@@ -101,8 +114,8 @@ func (e *Engine) findCreationTime(
 	return creationTime, err
 }
 
-// findPrefixTime returns the time of the oldest among the first objects of directory id.
-func (e *Engine) findPrefixTime(ctx context.Context, id model.InodeID) (int64, error) {
+// findPrefixTime returns since when the first keys of directory id have kept it in existence.
+func (e *Engine) findPrefixTime(ctx context.Context, history permissionHistory, id model.InodeID) (int64, error) {
 	directory, err := e.getDirectory(ctx, id)
 	if err != nil || directory.Sync.Move != nil { // It precedes that move, whose copies have later times.
 		return 0, IgnoreStale(err)
@@ -115,7 +128,14 @@ func (e *Engine) findPrefixTime(ctx context.Context, id model.InodeID) (int64, e
 	for _, version := range page.Versions {
 		oldestTime = min(oldestTime, version.LastModified.UnixNano())
 	}
-	return oldestTime, nil
+	if oldestTime < history.intervals[0].EndTime {
+		return oldestTime, nil
+	}
+	page, err = e.Store.ListVersions(ctx, bucket.VersionsRequest{Prefix: directory.Prefix, Limit: probeKeyCount})
+	if err != nil {
+		return 0, err
+	}
+	return findContinuousStart(listLifetimes(page), oldestTime), nil
 }
 
 // inheritFormerPermissions completes metadata, which object, possibly nil, gives the unread entry.
@@ -130,7 +150,7 @@ func (e *Engine) inheritFormerPermissions(
 	var creationTime int64
 	switch {
 	case entry.Stat.Kind == model.KindDirectory:
-		creationTime, err = e.findPrefixTime(ctx, entry.Stat.Inode)
+		creationTime, err = e.findPrefixTime(ctx, history, entry.Stat.Inode)
 	case object != nil:
 		origin := cmp.Or(entry.Sync.FormerSource, entry.Sync.ImportedSource, &object.ObjectRef)
 		creationTime, err = e.findCreationTime(ctx, history, object, origin)
@@ -156,5 +176,6 @@ func (e *Engine) addFormerPermissions(
 	}
 	creationTime, err := e.findCreationTime(ctx, history, object, &object.ObjectRef)
 	history.applyTo(&request.Attributes, request.Missing, request.Kind, creationTime, e.Defaults)
+	request.HasFormerPermissions = creationTime < history.getEndTime()
 	return err
 }

@@ -67,6 +67,8 @@ func (e *Engine) applyDirectoryPage(ctx context.Context, id model.InodeID, page 
 	for index := range page.Versions {
 		if version := &page.Versions[index]; isCurrentObject(version) {
 			listing.Objects = append(listing.Objects, makeListedObject(page, index))
+		} else if isDeletedMarker(version) {
+			listing.HasDeletedMarker = true
 		}
 	}
 	return e.applyListings(ctx, generation, listing)

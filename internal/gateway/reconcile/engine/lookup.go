@@ -229,7 +229,7 @@ func (e *Engine) headSource(ctx context.Context, entry *bucketsync.EntrySummary)
 			return nil, IgnoreStale(err)
 		}
 		if !directory.Listed {
-			marker, err := e.headListedObject(ctx, directory.Prefix, "")
+			marker, err := e.headUnlistedMarker(ctx, directory)
 			if marker != nil { // a chmod must replace the marker, and so needs its version
 				err = e.ImportKeys(ctx, []KeyHints{forceKey(marker.Key)})
 			}

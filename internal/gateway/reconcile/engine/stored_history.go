@@ -37,6 +37,8 @@ type storedHistoryKey struct {
 	marker      versionKey
 	permissions model.Attributes
 	changeCount int
+	// inode is that of a directory whose marker is deleted.
+	inode model.InodeID
 }
 
 // parseFormerPermissions skips malformed elements, since an object client can write the item.
@@ -60,13 +62,18 @@ func (e *Engine) FormatFormerPermissions(ctx context.Context, entry *bucketsync.
 		return "", nil
 	}
 	history, err := e.readDirectoryHistory(ctx, entry)
+	return FormatPermissionList(history.intervals), err
+}
+
+// FormatPermissionList returns the value of FormerPermissionsMetadataName.
+func FormatPermissionList(list []namespace.FormerPermissions) string {
 	var elements []string
-	for _, former := range history.intervals {
+	for _, former := range list {
 		attributes := former.Attributes
 		elements = append(elements, fmt.Sprintf(formerPermissionsFormat, attributes.UID, attributes.GID, attributes.Mode,
 			former.EndTime/int64(time.Second)))
 	}
-	return strings.Join(elements, ","), err
+	return strings.Join(elements, ",")
 }
 
 // prepareMarkerExport precedes the export of source, a marker with permissions, to key, and returns its item.
@@ -98,22 +105,65 @@ func (e *Engine) prepareMarkerExport(
 // readDirectoryHistory merges the former permissions that the bucket has for the directory entry with those of entry.
 func (e *Engine) readDirectoryHistory(ctx context.Context, entry *bucketsync.EntrySummary) (permissionHistory, error) {
 	history, err := e.readStoredHistory(ctx, entry)
-	all := slices.Concat(history.intervals, entry.Sync.FormerPermissions)
-	slices.SortStableFunc(all, func(a, b namespace.FormerPermissions) int { return cmp.Compare(a.EndTime, b.EndTime) })
-	history.intervals = nil
-	for _, former := range all {
-		history.intervals = namespace.AppendFormerPermissions(history.intervals, former)
+	own := entry.Sync.FormerPermissions
+	isStored := len(own) > 0 && !history.isEmpty() && history.getEndTime() >= own[0].EndTime
+	if err == nil && len(own) > 0 && own[0].WasInherited && !isStored {
+		history.intervals, err = e.readAncestorHistory(ctx, entry, own[0].EndTime)
 	}
+	history.intervals = MergeFormerPermissions(history.intervals, own)
 	return history, err
+}
+
+// readAncestorHistory returns what the keys in the directory entry have inherited until endTime, before which it had no
+// permissions of its own. The result is empty if a rename can have given it other ancestors.
+func (e *Engine) readAncestorHistory(
+	ctx context.Context, entry *bucketsync.EntrySummary, endTime int64,
+) ([]namespace.FormerPermissions, error) {
+	directory, err := e.getDirectory(ctx, entry.Stat.Inode)
+	if err != nil || directory.RenameCount > 0 {
+		return nil, IgnoreStale(err)
+	}
+	resolved, err := e.findDirectory(ctx, directory.Prefix)
+	if resolved != directory.ID {
+		return nil, IgnoreStale(err)
+	}
+	parent := getParentPrefix(directory.Prefix)
+	defaults, isFinal, err := e.findDefaults(ctx, parent, e.lookupAfterFirstRead)
+	if err != nil || !isFinal {
+		return nil, err
+	}
+	history, err := e.readPermissionHistory(ctx, parent)
+	var intervals []namespace.FormerPermissions
+	for _, former := range history.intervals {
+		former.EndTime, former.WasInherited = min(former.EndTime, endTime), false
+		intervals = namespace.AppendFormerPermissions(intervals, former)
+	}
+	last := namespace.FormerPermissions{Attributes: defaults.Directory, EndTime: endTime}
+	return namespace.AppendFormerPermissions(intervals, last), err
+}
+
+// MergeFormerPermissions changes neither list.
+func MergeFormerPermissions(first, second []namespace.FormerPermissions) (merged []namespace.FormerPermissions) {
+	all := slices.Concat(first, second)
+	slices.SortStableFunc(all, func(a, b namespace.FormerPermissions) int { return cmp.Compare(a.EndTime, b.EndTime) })
+	for _, former := range all {
+		merged = namespace.AppendFormerPermissions(merged, former)
+	}
+	return merged
 }
 
 // readStoredHistory makes no request for a directory whose only marker this cluster has written.
 func (e *Engine) readStoredHistory(ctx context.Context, entry *bucketsync.EntrySummary) (permissionHistory, error) {
-	key := storedHistoryKey{versionKey{key: RootKey}, entry.Stat.Attributes.GetPermissions(),
-		len(entry.Sync.FormerPermissions)}
+	key := storedHistoryKey{
+		marker: versionKey{key: RootKey}, permissions: entry.Stat.Attributes.GetPermissions(),
+		changeCount: len(entry.Sync.FormerPermissions),
+	}
 	if entry.Stat.Inode != model.RootDirectory {
 		marker, err := e.GetSummary(ctx, model.Location{Directory: entry.Stat.Inode})
-		if marker == nil || marker.Sync.Source == nil || marker.Change == 1 && marker.Sync.Host != "" {
+		if err == nil && (marker == nil || marker.Sync.Source == nil) {
+			return e.readDeletedHistory(ctx, entry)
+		}
+		if marker == nil || marker.Change == 1 && marker.Sync.Host != "" {
 			return permissionHistory{}, IgnoreStale(err)
 		}
 		key = storedHistoryKey{marker: versionKey{marker.Sync.Source.Key, marker.Sync.Source.Version}}

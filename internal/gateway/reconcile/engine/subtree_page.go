@@ -61,6 +61,11 @@ func (r *rangeImport) importPage(
 			keyCount, maxKeyLength = keyCount+1, max(maxKeyLength, len(version.Key))
 		}
 	}
+	for index := range page.Versions {
+		if version := &page.Versions[index]; isDeletedMarker(version) && tree.byPrefix[version.Key] != nil {
+			tree.byPrefix[version.Key].listing.HasDeletedMarker = true
+		}
+	}
 	var listings []bucketsync.Listing
 	for _, level := range tree.byDepth {
 		if err := r.createLevel(ctx, level); err != nil {
@@ -78,7 +83,7 @@ func (r *rangeImport) importPage(
 			} else {
 				listing.Coverage, listing.IsLast = namespace.CoverageAll, true
 			}
-			if listing.IsLast || len(listing.Objects) > 0 {
+			if listing.IsLast || len(listing.Objects) > 0 || listing.HasDeletedMarker {
 				listings = append(listings, listing)
 			}
 		}

@@ -262,7 +262,7 @@ func resolveImportedAttributes(
 		}
 	}
 	attributes := request.Attributes
-	if inheritsPermissions(request) {
+	if inheritsPermissions(request) && (!request.HasFormerPermissions || txn.ClusterVersion < 5) {
 		directory.CorrectNewEntry(txn, request.Kind, &attributes)
 	}
 	// The time of a version has a resolution of one second, and object clients copy stored times

@@ -130,7 +130,11 @@ func applyListings(txn *statemachine.Txn, batch *ListingBatch) (*wire.Empty, err
 		if listing.MaxKeyLength > 0 {
 			namespace.RecordListedKey(txn, directory, listing.MaxKeyLength)
 		}
-		if becomesListed || hasAdvanced || !directory.Covers(listing.Coverage) {
+		addsDeletedMarker := listing.HasDeletedMarker && !directory.HasDeletedMarker && txn.ClusterVersion >= 5
+		if addsDeletedMarker {
+			directory.HasDeletedMarker = true
+		}
+		if becomesListed || hasAdvanced || addsDeletedMarker || !directory.Covers(listing.Coverage) {
 			directory.Sync.Coverage |= listing.Coverage
 			namespace.PutDirectory(txn, directory)
 		}

@@ -105,7 +105,7 @@ func requestMarkerAttributes(txn *statemachine.Txn, directory *model.FileRef) {
 	entry := namespace.LoadReferencedEntry(txn, *directory)
 	if entry != nil && entry.State == namespace.EntryLive && !entry.NeedsMetadata &&
 		entry.Stat.PermissionSource == model.PermissionsInherited {
-		entry.NeedsMetadata = true
+		entry.NeedsMetadata, entry.WasRead = true, txn.ClusterVersion >= 5
 		namespace.PutEntry(txn, entry)
 		txn.Emit(namespace.DirectoryChanged{Inode: entry.Stat.Inode})
 	}
@@ -159,7 +159,9 @@ func changeDirectoryAttributes(txn *statemachine.Txn, entry *namespace.Entry, ma
 		// Only an older marker has the permissions.
 		txn.Emit(namespace.InheritanceChanged{Directory: previous.Inode})
 	}
-	current, wasKnown := entry.Stat.Attributes, wasRead || previous.PermissionSource == model.PermissionsInherited
+	// No key inherits from an entry that has never been read. A correction would replace its former permissions.
+	current, wasKnown := entry.Stat.Attributes, wasRead ||
+		previous.PermissionSource == model.PermissionsInherited && (entry.WasRead || txn.ClusterVersion < 5)
 	if wasKnown && marker.WriteTime != 0 && current.GetPermissions() != previous.Attributes.GetPermissions() {
 		permissionsCorrected.Send(txn, previous.Inode.Home(), &namespace.Correction{
 			Directory: previous.Inode, Previous: previous.Attributes, Current: current, WriteTime: marker.WriteTime,

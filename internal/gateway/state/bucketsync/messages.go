@@ -68,6 +68,8 @@ type Listing struct {
 	NameBound string
 	// MaxKeyLength, if not 0, is that of the keys below the directory.
 	MaxKeyLength int
+	// HasDeletedMarker sets that of the directory.
+	HasDeletedMarker bool
 }
 
 // ListingBatch is the request of ApplyListings.

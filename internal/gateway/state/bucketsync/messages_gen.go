@@ -699,8 +699,8 @@ func (z *ListedObject) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Listing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
@@ -723,6 +723,7 @@ func (z *Listing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Marker)
 	o = msgp.AppendString(o, z.NameBound)
 	o = msgp.AppendInt(o, z.MaxKeyLength)
+	o = msgp.AppendBool(o, z.HasDeletedMarker)
 	return
 }
 
@@ -804,6 +805,14 @@ func (z *Listing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasDeletedMarker, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasDeletedMarker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -822,7 +831,7 @@ func (z *Listing) Msgsize() (s int) {
 	for za0001 := range z.Objects {
 		s += z.Objects[za0001].Msgsize()
 	}
-	s += z.Coverage.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Marker) + msgp.StringPrefixSize + len(z.NameBound) + msgp.IntSize
+	s += z.Coverage.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Marker) + msgp.StringPrefixSize + len(z.NameBound) + msgp.IntSize + msgp.BoolSize
 	return
 }
 

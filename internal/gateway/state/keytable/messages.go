@@ -188,6 +188,8 @@ type Import struct {
 	BuriedChange *BuriedChange
 	// HasPermissionRecord means that StoredPermissions are those of a record.
 	HasPermissionRecord bool
+	// HasFormerPermissions means that the Missing ones come from a time before the last change of the directory.
+	HasFormerPermissions bool
 }
 
 // BuriedChange is an object client's change of permissions that an export has overwritten unknowingly.

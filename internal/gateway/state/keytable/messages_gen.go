@@ -427,8 +427,8 @@ func (z *ExportBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Directory.MarshalMsg(o)
 	if err != nil {
@@ -532,6 +532,7 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasPermissionRecord)
+	o = msgp.AppendBool(o, z.HasFormerPermissions)
 	return
 }
 
@@ -952,6 +953,14 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasFormerPermissions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFormerPermissions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1001,7 +1010,7 @@ func (z *Import) Msgsize() (s int) {
 	} else {
 		s += 1 + z.BuriedChange.Base.Msgsize() + msgp.Uint8Size + z.BuriedChange.Attributes.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

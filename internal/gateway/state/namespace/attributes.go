@@ -72,13 +72,15 @@ func setAttributes(txn *statemachine.Txn, command *SetAttributesCommand) (*Resul
 	previous, attributes := entry.Stat.Attributes, &entry.Stat.Attributes
 	request.Mask.Copy(attributes, &request.Attributes)
 	entry.recordChown(txn, request.Mask)
+	wasInherited := entry.Stat.PermissionSource == model.PermissionsInherited && txn.ClusterVersion >= 5 &&
+		entry.Stat.Inode != model.RootDirectory
 	if request.Mask&protocol.SetPermissions != 0 {
 		entry.Stat.PermissionSource = model.PermissionsOwn
 	}
 	if entry.IsDirectory() && request.Mask&protocol.SetModifyTime != 0 {
 		supersedeTouches(txn, entry)
 	}
-	entry.recordFormerPermissions(previous, command.StoreTime)
+	entry.recordFormerPermissions(previous, command.StoreTime, wasInherited)
 	entry.restrictSuperseded(txn, request.Mask)
 	if entry.Stat.Inode == model.RootDirectory {
 		entry.ReportInheritanceChange(txn, previous)

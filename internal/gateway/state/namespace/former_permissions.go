@@ -19,12 +19,14 @@ const maxFormerPermissionsCount = 8
 type FormerPermissions struct {
 	Attributes model.Attributes
 	EndTime    int64
+	// WasInherited means that the directory had none of its own, so its keys have inherited from an ancestor instead.
+	WasInherited bool
 }
 
 // recordFormerPermissions follows a change of the attributes of e from previous. storeTime precedes the change on the
 // store's clock, or is 0. The caller stores e.
-func (e *Entry) recordFormerPermissions(previous model.Attributes, storeTime int64) {
-	former := FormerPermissions{previous.GetPermissions(), storeTime - storeTime%int64(time.Second)}
+func (e *Entry) recordFormerPermissions(previous model.Attributes, storeTime int64, wasInherited bool) {
+	former := FormerPermissions{previous.GetPermissions(), storeTime - storeTime%int64(time.Second), wasInherited}
 	if !e.IsDirectory() || storeTime == 0 || former.Attributes == e.Stat.Attributes.GetPermissions() {
 		return
 	}
@@ -36,7 +38,7 @@ func AppendFormerPermissions(list []FormerPermissions, former FormerPermissions)
 	switch last := len(list) - 1; {
 	case last >= 0 && former.EndTime <= list[last].EndTime: // No object has a time between the two changes.
 	case len(list) >= maxFormerPermissionsCount:
-		list[last] = FormerPermissions{list[last].Attributes.Intersect(former.Attributes), former.EndTime}
+		list[last] = FormerPermissions{list[last].Attributes.Intersect(former.Attributes), former.EndTime, false}
 	default:
 		list = append(list, former)
 	}

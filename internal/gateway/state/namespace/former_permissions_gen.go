@@ -9,14 +9,15 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *FormerPermissions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Attributes.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attributes")
 		return
 	}
 	o = msgp.AppendInt64(o, z.EndTime)
+	o = msgp.AppendBool(o, z.WasInherited)
 	return
 }
 
@@ -45,6 +46,14 @@ func (z *FormerPermissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WasInherited, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasInherited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -59,6 +68,6 @@ func (z *FormerPermissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FormerPermissions) Msgsize() (s int) {
-	s = 1 + z.Attributes.Msgsize() + msgp.Int64Size
+	s = 1 + z.Attributes.Msgsize() + msgp.Int64Size + msgp.BoolSize
 	return
 }

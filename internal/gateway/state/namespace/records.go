@@ -115,6 +115,8 @@ type Entry struct {
 	CopyStamp *Stamp
 	// LastChown is nil unless a file program has set the owner of a saved file.
 	LastChown *Chown
+	// WasRead means, in a directory that needs metadata again, that keys can have inherited its present permissions.
+	WasRead bool
 
 	location model.Location
 	// stored is that of the record in the state, or zero.
@@ -229,6 +231,8 @@ type Directory struct {
 	Correction         *Correction
 	// ListingMarker is the key after which an unfinished first listing continues.
 	ListingMarker string
+	// HasDeletedMarker means that a first listing or lookup has found a delete marker as the current version of Prefix.
+	HasDeletedMarker bool
 }
 
 // RemovalReason says why an inode is no longer at a location.

@@ -84,8 +84,8 @@ func (z *Conflict) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Directory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -118,6 +118,7 @@ func (z *Directory) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.ListingMarker)
+	o = msgp.AppendBool(o, z.HasDeletedMarker)
 	return
 }
 
@@ -237,6 +238,14 @@ func (z *Directory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasDeletedMarker, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasDeletedMarker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -257,7 +266,7 @@ func (z *Directory) Msgsize() (s int) {
 	} else {
 		s += z.Correction.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.ListingMarker)
+	s += msgp.StringPrefixSize + len(z.ListingMarker) + msgp.BoolSize
 	return
 }
 
@@ -358,8 +367,8 @@ func (z *Displacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 40
-	o = append(o, 0xdc, 0x0, 0x28)
+	// array header, size 41
+	o = append(o, 0xdc, 0x0, 0x29)
 	o, err = z.Stat.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stat")
@@ -599,6 +608,7 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.WasRead)
 	return
 }
 
@@ -1230,6 +1240,14 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WasRead, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasRead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1342,6 +1360,7 @@ func (z *Entry) Msgsize() (s int) {
 	} else {
 		s += z.LastChown.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

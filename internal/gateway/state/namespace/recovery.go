@@ -102,6 +102,14 @@ func clearShard(txn *statemachine.Txn, request *Clearing) (*Clearing, error) {
 	return &Clearing{Start: next}, err
 }
 
+// CauseRecovery is that of a conflict copy whose name a recovery has taken, or could not give it.
+const CauseRecovery = "recovery"
+
+// precedesRecovery reports whether a recovery has cleared inode.
+func precedesRecovery(reader kv.Reader, inode model.InodeID) bool {
+	return inode.Counter() < getRounds(reader).IndexOffset>>indexOffsetShift
+}
+
 func resetKeyRecords(txn *statemachine.Txn, request *Clearing) (*Clearing, error) {
 	if suspension := statemachine.GetSuspension(txn); suspension == nil || !suspension.IsClearing {
 		return nil, status.Errorf(status.Stale, "shard %d is not being cleared", txn.Shard)

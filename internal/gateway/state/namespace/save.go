@@ -413,6 +413,8 @@ func saveConflictCopy(txn *statemachine.Txn, command *SaveCommand, file *resolut
 		cause = CauseFileRemoval
 	case winner == nil && isSeparatedByWrite(txn, request):
 		cause = CauseObjectWrite
+	case winner == nil && txn.ClusterVersion >= 5 && precedesRecovery(txn, request.File.Inode):
+		cause = CauseRecovery
 	case winner == nil:
 		cause = CauseObjectDelete
 	case request.Base < winner.Stat.ImportRevision:

@@ -1,0 +1,9 @@
+# A directory lost its permissions if its marker was deleted just before the cluster's state
+
+- **Found by** independent testers (models), as a known issue of a lost cluster and in [random recoveries](recovery-changed-inherited-permissions.md).
+- **Cause:** only the entry kept the permissions of a deleted marker, until the gateways wrote it again 20 s later.
+- **Fix:** the first read of a directory takes them from the deleted version, if some key has existed below it ever since. If a key began in the very second of the delete, they only restrict.
+- **Wrong guess:** that this needs a listing for each directory without a marker. The first listing or HEAD already shows the delete marker, so only such a directory pays.
+- **Cost:** two listings, a HEAD and at most one commit at the first `stat` of a directory with a deleted marker. A directory that was removed and filled again within one second can keep its narrower permissions in a new cluster.
+- **Not covered:** MinIO and SeaweedFS, which keep no versions of markers; an expired version; a directory whose first 1,000 versions show no key that outlived the marker.
+- **Test:** `TestNewClusterKeepsThePermissionsOfADeletedMarker`.
