@@ -199,3 +199,11 @@ Those 318 runs by campaign:
 | 10 runs of `gateway-kill` | 285,706 | 82,420 | 42 | No violation and no failed operation. Longest save 3.4 s. 2 undecidable copies. |
 | 8 runs of `gateway-destroy`, 5 gateways | 242,285 | 69,261 | 2 gateways each | No violation and no failed operation. Longest save 3.3 s. |
 | 20 other runs | 671,907 | 133,691 | 296 | No violation |
+
+## Missed convergence on a disk with syncs of 250 ms
+
+Three seeds (72002, 94013, 95010) and one run of `TestPromisesHoldWithEvictionImportsFromEventsAndSharedOpens` missed the 60 s within the same five minutes, at a load average of 600 on 32 cores.
+In the history of the test, nearly every `fsync` of the disk probe took 200 to 500 ms. In all four the service probe, which locks, saves and commits on one host after another, needed 15 to 29 s for each host, and ended at or after the limit.
+The only difference that they reported was that probe's own last write. They do not show whether the sides were equal earlier.
+
+The limit is unchanged, so such a disk still fails a run. To discount starvation would weaken the only check of P3. To overlap the hosts' probes would save less than half, and was not built.
