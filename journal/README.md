@@ -230,10 +230,12 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A chmod of a never-saved file was lost, or undid a later one](bugs/deferred-chmod.md)
 - [An upload that both sides had deleted returned](bugs/delete-by-both-sides.md)
 - [An edit loses the bytes of a permanently deleted version](bugs/deleted-base.md)
+- [A directory lost its permissions if its marker was deleted just before the cluster's state](bugs/deleted-marker-opened-its-directory.md)
 - [MinIO did not list a directory that replaced a file](bugs/directory-below-object.md)
 - [The rename of one directory succeeded on two hosts](bugs/directory-renamed-twice.md)
 - [A lost update overwrote the conflict copy of another host's save](bugs/disowned-save.md)
 - [`drain` succeeded before races were settled](bugs/drain-before-races-settled.md)
+- [A drain just after a gateway's failure stopped large saves](bugs/drain-just-after-a-failure.md)
 - [A drain made an archived object a stuck key](bugs/drain-of-archived-object.md)
 - [`drain` failed because of a stuck import](bugs/drain-stuck-keys.md)
 - [Two kinds of check for a lost event were dropped](bugs/dropped-checks-of-used-names.md)
@@ -270,6 +272,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A gateway whose clock was ahead took a punctual feed for stale](bugs/feed-lag-on-two-clocks.md)
 - [An expired holder wrote through another mount of its host](bugs/fencing-across-mounts.md)
 - [An expired holder wrote through another user's mount of its host](bugs/fencing-across-users.md)
+- [With shared opens, the rename of one file succeeded on two hosts](bugs/file-renamed-twice-with-shared-opens.md)
 - [A flock upgrade that times out in the queue keeps a stale snapshot (open)](bugs/flock-upgrade-that-times-out.md)
 - [On MinIO a large object of the type multipart/form-data was never exported](bugs/form-content-type.md)
 - [Two runs of the format test took each other's addresses](bugs/format-test-and-its-addresses.md)
@@ -303,6 +306,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A mirror with `--delete` destroyed evicted state when its versions expired](bugs/housekeeping-of-evicted-state.md)
 - [Four huge sparse files blocked every save above 64 MiB](bugs/huge-files-blocked-saves.md)
 - [The calls of i386 programs and of io_uring were not recognized](bugs/i386-calls.md)
+- [With shared opens, an idle logger kept a truncation from other hosts](bugs/idle-logger-delayed-a-truncation.md)
 - [An idle mount did not learn of new gateways](bugs/idle-mount-topology.md)
 - [An impaired gateway kept the shards whose planned leader had a slow disk](bugs/impaired-beside-slow-disk.md)
 - [An import during a directory rename restored a deleted object](bugs/import-during-directory-rename.md)
@@ -348,6 +352,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A late event no longer closed a group-writable file](bugs/late-event-of-a-group-writable-version.md)
 - [An export that ended after a directory rename stripped a newer PUT's metadata](bugs/late-export-over-newer-put.md)
 - [Late healing below evicted directories](bugs/late-healing-below-evicted-directories.md)
+- [A late private marker missed the uploads in subdirectories](bugs/late-marker-missed-subdirectories.md)
 - [Late mutations lost their position, and retries had no budget](bugs/late-mutations-lost-their-position.md)
 - [A late write hid a delete, or was recovered as a conflict copy](bugs/late-write-hid-a-delete.md)
 - [The end of each lease loads every lock of a shard (open)](bugs/lease-end-loads-every-lock.md)
@@ -366,6 +371,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A rename that lost to a PUT took its lock to the conflict copy](bugs/locked-rename-that-loses.md)
 - [A record save reverted another lock holder's truncation](bugs/locked-truncation-and-record-save.md)
 - [The log for an offline gateway filled the others' disks](bugs/log-for-an-offline-peer-filled-the-disk.md)
+- [The log outgrew the reserve of a small disk](bugs/log-outgrew-the-reserve-of-a-small-disk.md)
 - [One cut link stopped log truncation](bugs/log-retained-by-cut-link.md)
 - [A key with 5,000 versions delayed its export](bugs/long-history-delayed-export.md)
 - [Long names stayed stuck on MinIO and SeaweedFS](bugs/long-names-on-other-stores.md)
@@ -499,6 +505,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A read that outlasted its lock returned the bytes from before that lock](bugs/read-that-outlasts-its-lock.md)
 - [A read succeeded under a lock that another host held](bugs/read-under-freed-lock.md)
 - [`recover` applied outdated permissions](bugs/recovery-applied-outdated-permissions.md)
+- [`recover` from an outdated survivor changed inherited permissions](bugs/recovery-changed-inherited-permissions.md)
 - [A copy from `recover` could replace an unrelated file](bugs/recovery-copy-in-ancestor.md)
 - [`recover` exited with 0 after it had named losses](bugs/recovery-exit-status.md)
 - [`recover` exported an erased document again](bugs/recovery-exported-an-erased-document.md)
@@ -599,6 +606,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [On MinIO a save overrode a delete](bugs/save-over-delete-on-minio.md)
 - [A PUT on a hard link dropped the racing save](bugs/save-through-separated-name.md)
 - [A process's own truncation was undone](bugs/save-undid-own-truncation.md)
+- [Partly open: saves through files that were open during a recovery leave their file](bugs/saves-after-a-recovery.md)
 - [Saves at the instant at which a majority is lost](bugs/saves-at-the-loss-of-a-majority.md)
 - [Concurrent scattered saves expired a healthy host's lease](bugs/scattered-range-saves.md)
 - [New hard links made a scattered save fail](bugs/scattered-save-after-new-links.md)
@@ -653,6 +661,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [`sync` and strict mode did not wait for a rollback](bugs/sync-after-rollback.md)
 - [Restore and sync returned before hosts had a directory's mode](bugs/sync-before-directory-mode.md)
 - [Sync missed a file that moved during its walk](bugs/sync-missed-moved-file.md)
+- [`sync` returned while writes into a removed directory were in flight](bugs/sync-missed-writes-into-a-removed-directory.md)
 - [`sync` returned early for a directory that had just been emptied](bugs/sync-of-emptied-directory.md)
 - [`sync` never returned for a directory whose key has a body](bugs/sync-of-marker-with-body.md)
 - [Sync did nothing for a path through a symlink](bugs/sync-through-symlink.md)
@@ -676,6 +685,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A touch during a write hid the save from pollers](bugs/touch-during-write.md)
 - [A transfer to a wider or narrower prefix opened a private tree](bugs/transfer-to-another-prefix.md)
 - [Two threads published half of each rewrite](bugs/two-rewrites-by-one-process.md)
+- [Two fault tests failed on a starved machine](bugs/two-tests-under-load.md)
 - [One unanswered delete restored earlier uploads](bugs/unanswered-delete-restored-uploads.md)
 - [One key that the store did not serve stalled the reads of all others](bugs/unanswered-downloads-held-the-budget.md)
 - [One upload whose parts hung delayed the other large exports of its gateway](bugs/unanswered-parts-held-the-budget.md)

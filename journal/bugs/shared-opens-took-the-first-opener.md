@@ -11,6 +11,6 @@
 | `stat` showed the old size for as long as any process had the file open | A `stat` by name advances the handle, as an open does |
 
 - **Rejected:** to advance the handle in the lookup. An `unlink` or a `rename` sends no GETATTR, so mapped pages would stay behind their handle.
-- **Unchanged:** the last close of a writable open publishes a bare truncation. Until then it is only durable.
+- **Unchanged:** the last close of a writable open publishes a bare truncation. Until then it is only durable. [A later fix](idle-logger-delayed-a-truncation.md) publishes it earlier.
 - **Cost:** a shared save asks the table of reads once for each of its writers. A `stat` of an outdated open file makes one more round trip.
 - **Tests:** `TestSharedOpensKeepWhatBelongsToEachProcess`, `TestSharedOpenOfAViewerIsNoReadByAnEditor`, `TestSharedOpens/StatShowsAnotherHostsEditOfAnOpenFile`.

@@ -122,6 +122,18 @@ wait_until(lambda: read_file(remote + "claim") == b"")
 os.truncate(path, 2)
 require_equal([os.pread(reader, 9, 0), read_file(remote + "claim")], [b"\0\0"] * 2)`,
 
+	"TruncatorPublishesWhileAnIdleWriterStays": `
+write_file(path, b"old")
+logger = os.open(path, os.O_WRONLY | os.O_APPEND)
+run_first("descriptor = os.open(path, os.O_WRONLY | os.O_TRUNC)")
+run_second("os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))")
+require_equal([read_file(path), read_file(remote + "claim")], [b"", b"old"])
+run_first("os.close(descriptor)")
+wait_until(lambda: read_file(remote + "claim") == b"")
+os.write(logger, b"new")
+os.close(logger)
+require_equal([read_file(remote + "claim"), list_names()], [b"new", ["claim"]])`,
+
 	"RewriteOnAnotherHostTearsNoUnlockedRead": `
 write_file(path, b"A" * 300_000)
 reader = os.open(path, os.O_RDONLY)

@@ -41,3 +41,13 @@ def read_second_page():
 
 print(os.waitpid(start_process(read_second_page), 0)[1])`))
 }
+
+func TestKnownBugPositionAfterAnAppendIsTooLowUnderAPartialLockOnAnotherFile(t *testing.T) {
+	devclustertest.ExpectViolation(t, "position after an append", e2e.UseSharedCluster(t).FindViolation("8", `
+write_file(remote + "log", b"")
+descriptor = os.open(local + "log", os.O_WRONLY | os.O_APPEND)
+write_file(remote + "log", b"other", os.O_APPEND)
+fcntl.lockf(os.open(local + "log.lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX, 1)
+os.write(descriptor, b"own")
+print(os.lseek(descriptor, 0, os.SEEK_CUR))`))
+}

@@ -261,6 +261,9 @@ func (f *File) close() {
 	if isLastWriter && h.saving.postponedRelatives != nil && !needsSave && h.IsAttached() {
 		h.followSave(h.DescribeBase(), h.saving.postponedRelatives, false)
 	}
+	if !isLastWriter && f.isWritable && h.isResizeEndedBy(f) {
+		s.startJob([]jobKey{makeSaveKey(file)}, h.saveResize, nil)
+	}
 	var keys []jobKey
 	if needsSave {
 		keys = listSaveKeys(file)
@@ -292,6 +295,32 @@ func (f *File) close() {
 		h.saving.closeCount--
 		h.finishClose(isLastWriter, saveErr)
 	})
+}
+
+// isResizeEndedBy reports whether the only change of the shared handle h is a resize by the opener of closed, and no
+// actor behind it still has the file open for writing. An idle open of another process must not delay its publication.
+func (h *openHandle) isResizeEndedBy(closed *File) bool {
+	if !h.session.config.SharesOpens || !h.hasChanges() || !h.IsBare() || h.IsNeverSaved() {
+		return false
+	}
+	resizers := slices.Concat(h.listAuthors(), h.authors.truncators)
+	return slices.Contains(resizers, closed.getOwnOpener()) && !slices.ContainsFunc(resizers, h.isOpenForWritingBy)
+}
+
+// saveResize publishes h unless an actor has written meanwhile. After a refusal, the last close tries again.
+func (h *openHandle) saveResize(ctx context.Context) error {
+	err := h.beginTurn(ctx)
+	if errors.Is(err, errClosed) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer h.turn.release()
+	if !h.IsBare() {
+		return nil
+	}
+	return h.saveInTurn(ctx, &saveOptions{})
 }
 
 // saveLastChanges gives up changes that can never be saved.

@@ -76,5 +76,5 @@
 // The opens of one revision share one handle. A save through any of them publishes the writes of all. After another
 // host's rewrite, older opens keep their revision until the next lock. After a PUT they keep it for good, and their
 // saves become conflict copies. The writes of a killed process stay, unless the file has had no other open since its
-// last save. Fencing, the close of a truncation, the save before a rename and the reads go by process.
+// last save. Fencing, the last close of a truncation, the save before a rename and the reads go by process.
 package session

@@ -39,3 +39,17 @@ func TestKnownBugOneSaveCannotWriteOver384GiB(t *testing.T) {
 	require.True(t, err == nil || status.Is(err, status.TooLarge), "%v", err)
 	devclustertest.ExpectViolation(t, "size of one save", err)
 }
+
+func TestKnownBugWriteBacksOfOver128MiBDuringAnOutageFailTheirHandle(t *testing.T) {
+	t.Parallel()
+	h := newFixture(t, startCluster(t)).addHost()
+	h.saveFile("table", "old")
+	mapped := h.open(parent, "table", forEditing).handle
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	defer mapped.fail(errClosed)
+	pages := make([]byte, 129<<20)
+	err := mapped.delayStores(writeBack{pages: pages, previous: pages})
+	require.True(t, err == nil || status.Is(err, status.DataLoss), "%v", err)
+	devclustertest.ExpectViolation(t, "write-backs during an outage", err)
+}

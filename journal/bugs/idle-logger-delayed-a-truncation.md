@@ -1,0 +1,8 @@
+# With shared opens, an idle logger kept a truncation from other hosts
+
+- **Found by** an independent tester (a model). The previous release has it too.
+- **Symptom:** after `: > log`, other hosts and the bucket kept the old content for as long as another process had the file open for writing. An append by another host then undid the truncation.
+- **Cause:** all opens share one handle, and only the last close of a writable one published a bare resize.
+- **Fix:** it is published once no process that has made it has the file open for writing, as without shared opens. A new file still waits for its last close.
+- **Cost:** one more save if another process writes afterwards.
+- **Test:** `TestSharedOpens/TruncatorPublishesWhileAnIdleWriterStays`, which failed before.
