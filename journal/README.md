@@ -227,6 +227,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A cut link was ignored while all gateways were impaired](bugs/cut-link-among-impaired-gateways.md)
 - [A truncated blob file made a gateway panic at every start](bugs/damaged-blob-file.md)
 - [The Date of a slow response skewed the signing clock](bugs/date-of-a-slow-response.md)
+- [A join or a move to a second site dropped the default permissions](bugs/default-permissions-lost-by-a-join-or-move.md)
 - [A chmod of a never-saved file was lost, or undid a later one](bugs/deferred-chmod.md)
 - [An upload that both sides had deleted returned](bugs/delete-by-both-sides.md)
 - [An edit loses the bytes of a permanently deleted version](bugs/deleted-base.md)

@@ -25,7 +25,7 @@ func init() {
 		Long: "Join this machine to a cluster in the role of a token from duplexfs token create.\n" +
 			"The token is read from $" + tokenVariable + " or standard input, so that it stays out of process arguments.\n" +
 			"It writes a certificate and the configuration file, and starts nothing. " +
-			"A gateway copies the cluster's bucket and feed settings.",
+			"A gateway copies the cluster's bucket, feed and --default-* settings.",
 		Example: "  duplexfs join gw1.example.com:7400 --advertise gw2.example.com:7400 --zone b < gateway.token\n" +
 			"  duplexfs join gw1.example.com:7400 < host.token",
 		Args: cobra.ExactArgs(1),

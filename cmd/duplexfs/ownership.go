@@ -32,7 +32,8 @@ func init() {
 	flags.BoolVar(&options.skipsWait, "no-wait", false,
 		"serve at once; safe only if every gateway of the former owner has been stopped for 30 s")
 	flags.BoolVar(&options.acceptsOtherPrefix, "accept-permission-loss", false,
-		"replace a cluster with a wider or narrower prefix, whose recorded permissions and revocations no longer apply")
+		"replace a cluster with other --default-* settings or another prefix, whose permissions and, with another "+
+			"prefix, revocations no longer apply")
 }
 
 func showOwners(ctx context.Context, call systemCall) error {

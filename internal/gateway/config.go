@@ -77,6 +77,7 @@ func (c *Config) listSharedSettings() (settings map[string]string, err error) {
 		"sse": c.Bucket.Encryption.Method, "sse-kms-key-id": c.Bucket.Encryption.KMSKeyID,
 		"queue-url": c.Bucket.QueueURL, "webhook-listen": c.Bucket.WebhookListen,
 	}
+	maps.Copy(settings, c.Sync.ListDefaultSettings())
 	if c.Bucket.WebhookListen != "" {
 		settings[bootstrap.WebhookTokenSetting], err = httpserver.ReadToken(c.Bucket.WebhookTokenFile)
 	}

@@ -114,7 +114,7 @@ func runServices(
 	adminServer.Ownership = ownership.NewWatcher(ownership.Config{
 		Bucket: client, AwaitClusterID: peers.AwaitClusterID, CheckRemoval: recoveryServer.CheckRemoval,
 		Address: node.Address(), LeaseDuration: config.LeaseDuration, KeepDrafts: adminServer.KeepDrafts,
-		Peers: peers, DataDirectory: node.DataDirectory(),
+		Peers: peers, DataDirectory: node.DataDirectory(), DefaultSettings: config.Sync.ListDefaultSettings(),
 		HasGrown: func() bool { return len(node.Router().Topology().Members) > 1 },
 	})
 	adminServer.Register()

@@ -48,6 +48,9 @@ type claim struct {
 	// empty before cluster version 5. See lineage.go.
 	Lineage   string `json:"lineage,omitempty"`
 	Challenge string `json:"challenge,omitempty"`
+	// DefaultSettings has the Config.DefaultSettings of the gateway that started last among those that have any. It is
+	// empty before cluster version 5.
+	DefaultSettings string `json:"default_settings,omitempty"`
 }
 
 func decodeRecord(body []byte) (*record, error) {

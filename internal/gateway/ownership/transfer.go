@@ -41,9 +41,9 @@ func (w *Watcher) ListOwners(ctx context.Context) ([]Owner, error) {
 }
 
 // Transfer makes this cluster the owner of its prefix in place of every cluster whose prefix overlaps it.
-// It returns before the wait, which skipsWait omits. It can be repeated. Unless acceptsOtherPrefix is set, it
-// replaces only a cluster with the same prefix.
-func (w *Watcher) Transfer(ctx context.Context, skipsWait, acceptsOtherPrefix bool) error {
+// It returns before the wait, which skipsWait omits. It can be repeated. Unless acceptsLoss is set, it
+// replaces only a cluster with the same prefix and default permissions.
+func (w *Watcher) Transfer(ctx context.Context, skipsWait, acceptsLoss bool) error {
 	own, err := w.makeOwnClaim(ctx)
 	for err == nil && !w.canWrite() {
 		err = clock.Sleep(ctx, pollInterval)
@@ -52,7 +52,7 @@ func (w *Watcher) Transfer(ctx context.Context, skipsWait, acceptsOtherPrefix bo
 		return status.Errorf(status.Unavailable, "the gateway has not probed the bucket yet: %v", err)
 	}
 	for {
-		isDone, err := w.tryTransfer(ctx, own, skipsWait, acceptsOtherPrefix)
+		isDone, err := w.tryTransfer(ctx, own, skipsWait, acceptsLoss)
 		if isDone || err != nil && !status.Is(err, status.Stale) {
 			return err
 		}
@@ -64,7 +64,7 @@ func (w *Watcher) Transfer(ctx context.Context, skipsWait, acceptsOtherPrefix bo
 
 // tryTransfer reports whether the record needed no change.
 func (w *Watcher) tryTransfer(
-	ctx context.Context, own claim, skipsWait, acceptsOtherPrefix bool,
+	ctx context.Context, own claim, skipsWait, acceptsLoss bool,
 ) (isDone bool, err error) {
 	stored, err := w.refreshRecord(ctx, own)
 	if err != nil {
@@ -83,14 +83,17 @@ func (w *Watcher) tryTransfer(
 		return true, nil
 	}
 	if other := next.findOverlap(own.Prefix); held == nil && other != nil && other.Prefix != own.Prefix &&
-		!acceptsOtherPrefix {
+		!acceptsLoss {
 		return false, status.Errorf(status.InvalidArgument, "the former owner serves prefix %q, and this cluster %q, so it "+
 			"would not find the permissions of that root directory and of uploads, the revocations or the retained copies: "+
 			"create a cluster with the same prefix, or add --accept-permission-loss and restrict the files and repeat the "+
 			"revocations before hosts mount", other.Prefix, own.Prefix)
 	}
-	if held == nil {
-		own.Lineage = w.proposeLineage()
+	if held == nil && !acceptsLoss {
+		err = w.checkSettings(next.findOverlap(own.Prefix))
+	}
+	if held == nil && err == nil {
+		own.Lineage, own.DefaultSettings = w.proposeLineage(), w.proposeSettings()
 		err = next.addClaim(own)
 	}
 	if err != nil {

@@ -47,6 +47,8 @@ type Config struct {
 	// Address is that of the gateway, and LeaseDuration that of its hosts.
 	Address       string
 	LeaseDuration time.Duration
+	// DefaultSettings has the changed configuration keys for the permissions of objects that store none.
+	DefaultSettings map[string]string
 }
 
 // Watcher rereads the record, claims a prefix that has no owner, and passes each result to
@@ -64,6 +66,8 @@ type Watcher struct {
 	waitStart time.Duration
 	// lastFailure is the error of the last check, or nil.
 	lastFailure error
+	// hasRecordedSettings means that a claim has had Config.DefaultSettings, so gateways that differ do not alternate.
+	hasRecordedSettings bool
 }
 
 // NewWatcher makes config.Bucket refuse writes until Run has found that the cluster owns its prefix.
@@ -259,7 +263,7 @@ func (w *Watcher) planUpdate(stored *storedRecord, own claim, hasQuorum bool) (*
 		if w.isFormerOwner(stored, own) || stored.findOverlap(own.Prefix) != nil {
 			return nil, nil
 		}
-		own.Lineage = w.proposeLineage()
+		own.Lineage, own.DefaultSettings = w.proposeLineage(), w.proposeSettings()
 		return next, next.addClaim(own)
 	}
 	previous := *held
@@ -268,6 +272,7 @@ func (w *Watcher) planUpdate(stored *storedRecord, own claim, hasQuorum bool) (*
 		w.lineage.updateClaim(held, hasQuorum, clock.Now())
 	}
 	held.Lineage = cmp.Or(held.Lineage, w.proposeLineage())
+	w.updateSettings(held)
 	held.HasGrown = held.HasGrown || w.config.HasGrown()
 	held.LeaseSeconds = max(held.LeaseSeconds, own.LeaseSeconds)
 	if w.getRemainingWait(held) <= 0 { // A gateway that starts later then need not wait again.

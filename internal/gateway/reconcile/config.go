@@ -73,6 +73,21 @@ func AddFlags(flags *pflag.FlagSet, config *Config) {
 		"versions per second that this gateway lists to repair lost events; each request counts as at least 100")
 }
 
+// ListDefaultSettings returns the configuration keys of c.Defaults whose values differ from those of NewConfig.
+func (c *Config) ListDefaultSettings() map[string]string {
+	var flags pflag.FlagSet
+	var bound Config
+	AddFlags(&flags, &bound)
+	bound.Defaults = c.Defaults
+	settings := map[string]string{}
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Value.String() != flag.DefValue {
+			settings[flag.Name] = flag.Value.String()
+		}
+	})
+	return settings
+}
+
 // Validate checks the ranges of the settings.
 func (c *Config) Validate() error {
 	switch {
