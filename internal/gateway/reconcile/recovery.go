@@ -62,3 +62,10 @@ func (s *Service) ReadStoredInheritance(ctx context.Context, prefix string) (*en
 func (s *Service) ReadMarkerInheritance(ctx context.Context, marker *bucket.Object) (*engine.StoredInheritance, error) {
 	return s.engine.ReadMarkerInheritance(ctx, marker)
 }
+
+// FindPrefixStart is engine.Engine.FindPrefixStart.
+func (s *Service) FindPrefixStart(
+	ctx context.Context, prefix string, moment time.Time,
+) (_ time.Time, isComplete bool, _ error) {
+	return s.engine.FindPrefixStart(ctx, prefix, moment)
+}

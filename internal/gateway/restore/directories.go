@@ -195,6 +195,9 @@ func (r *restorer) findImplicitPermissions(
 ) (*implicitPermissions, error) {
 	var permissions *model.Attributes
 	deleted, err := r.findDeletedMarker(ctx, prefix, r.request.Time)
+	if deleted != nil {
+		deleted, err = r.dropIfRecreated(ctx, deleted)
+	}
 	if deleted != nil { // The directory has kept its permissions.
 		permissions, err = r.findMarkerAttributes(ctx, deleted, r.Syncer.GetDefaults().Directory)
 	}
@@ -208,11 +211,30 @@ func (r *restorer) findImplicitPermissions(
 	if err != nil || origin.IsZero() {
 		return nil, err
 	}
+	origin, _, err = r.Syncer.FindPrefixStart(ctx, prefix, origin) // Replaced or removed keys can be older.
+	if err != nil {
+		return nil, err
+	}
 	permissions, isEstimate, err := r.findInheritedPermissions(ctx, prefix, origin)
 	if err != nil || permissions == nil {
 		return nil, cmp.Or(err, errMarkerUnknown)
 	}
 	return &implicitPermissions{*permissions, isProven, isEstimate}, nil
+}
+
+// dropIfRecreated returns nil if the directory of deleted, a marker, had no key at some time between that delete and
+// the requested one. Otherwise it returns deleted.
+func (r *restorer) dropIfRecreated(ctx context.Context, deleted *bucket.Version) (*bucket.Version, error) {
+	history, err := r.listMarkerVersions(ctx, deleted.Key)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(history, func(version bucket.Version) bool { return version.Version == deleted.Version })
+	start, isComplete, err := r.Syncer.FindPrefixStart(ctx, deleted.Key, r.request.Time)
+	if err != nil || index > 0 && isComplete && start.Sub(history[index-1].LastModified) > versionTimeTolerance {
+		return nil, err
+	}
+	return deleted, nil
 }
 
 // checkAncestors fails if a directory above key could not be restored.

@@ -13,6 +13,7 @@ import (
 	"duplexfs.dev/duplexfs/internal/api/protocol"
 	"duplexfs.dev/duplexfs/internal/gateway/admin"
 	"duplexfs.dev/duplexfs/internal/gateway/bucket"
+	"duplexfs.dev/duplexfs/internal/gateway/reconcile"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/engine"
 	"duplexfs.dev/duplexfs/internal/platform/status"
 )
@@ -91,7 +92,7 @@ func (r *restorer) isMarkerOpaque(ctx context.Context, prefix string) (bool, err
 func (r *restorer) findInheritedPermissions(
 	ctx context.Context, key string, creationTime time.Time,
 ) (found *model.Attributes, isEstimate bool, err error) {
-	found, err = r.inheritFromMarkers(ctx, key, creationTime, nil)
+	found, isEstimate, err = r.inheritFromMarkers(ctx, key, creationTime, nil)
 	// A key of an existing bucket is imported at its first use, whose time is unknown.
 	findLaterMarker := func(ctx context.Context, prefix string) (*bucket.Version, error) {
 		return r.findVersionAt(ctx, prefix, r.request.Time)
@@ -103,7 +104,7 @@ func (r *restorer) findInheritedPermissions(
 	for index, findMarker := range []markerLookup{findLaterMarker, findDeletedMarker} {
 		var candidate *model.Attributes
 		if err == nil {
-			candidate, err = r.inheritFromMarkers(ctx, key, creationTime, findMarker)
+			candidate, _, err = r.inheritFromMarkers(ctx, key, creationTime, findMarker)
 		}
 		switch {
 		case index == 0 && (found == nil || candidate == nil):
@@ -169,21 +170,23 @@ type markerDelete struct {
 // marker of a directory that had none at creationTime.
 func (r *restorer) inheritFromMarkers(
 	ctx context.Context, key string, creationTime time.Time, findSubstitute markerLookup,
-) (*model.Attributes, error) {
+) (_ *model.Attributes, isEstimate bool, _ error) {
 	defaults, err := r.findRootDefaults(ctx, creationTime)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
+	markerKey := reconcile.RootKey
 	for _, prefix := range slices.Backward(listAncestors(key)) {
 		if isOpaque, err := r.isMarkerOpaque(ctx, prefix); err != nil {
-			return nil, err
+			return nil, false, err
 		} else if isOpaque {
 			if marker, err := r.findVersionAt(ctx, prefix, creationTime); marker == nil { // The directory has changed since.
-				return nil, err
+				return nil, false, err
 			}
 			if defaults, err = r.Syncer.FindDefaults(ctx, prefix); err != nil {
-				return nil, err
+				return nil, false, err
 			}
+			markerKey = prefix
 			break
 		}
 		marker, err := r.findVersionAt(ctx, prefix, creationTime)
@@ -191,30 +194,35 @@ func (r *restorer) inheritFromMarkers(
 			marker, err = findSubstitute(ctx, prefix)
 		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if marker == nil {
 			history, err := r.listMarkerVersions(ctx, prefix)
 			if err != nil {
-				return nil, err
+				return nil, false, err
 			}
 			if !strings.HasSuffix(key, "/") && !hasObjectVersion(history) { // A client can delete a marker that never existed.
 				continue
 			}
 			if isKnown, err := r.isMarkerKnownAt(ctx, prefix, creationTime); err != nil || !isKnown {
-				return nil, err
+				return nil, false, err
 			}
 		} else if attributes, err := r.findMarkerAttributes(ctx, marker, defaults.Directory); err != nil {
-			return nil, err
+			return nil, false, err
 		} else if attributes != nil {
-			defaults = r.Syncer.GetDefaults().InheritFrom(*attributes)
+			defaults, markerKey = r.Syncer.GetDefaults().InheritFrom(*attributes), prefix
 			break
 		}
 	}
+	kind := model.KindFile
 	if strings.HasSuffix(key, "/") {
-		return &defaults.Directory, nil
+		kind = model.KindDirectory
 	}
-	return &defaults.File, nil
+	inherited, err := r.resolveNearbyMarkers(ctx, markerKey, creationTime, kind, defaults)
+	if err != nil {
+		return nil, false, err
+	}
+	return new(getPermissions(inherited.Defaults, kind)), inherited.isEstimate, nil
 }
 
 // findMarkerAttributes returns the attributes that marker stores or keeps from an older version, or nil. defaults

@@ -43,6 +43,18 @@ func (e *Engine) FindContinuity(ctx context.Context, prefix string, since time.T
 	return deriveContinuity(listLifetimes(page), since.UnixNano()), nil
 }
 
+// FindPrefixStart returns since when the keys below prefix have left no gap before moment, which is the latest result.
+// Unless isComplete is set, further keys can be older.
+func (e *Engine) FindPrefixStart(
+	ctx context.Context, prefix string, moment time.Time,
+) (_ time.Time, isComplete bool, _ error) {
+	page, err := e.Store.ListVersions(ctx, bucket.VersionsRequest{Prefix: prefix, KeyMarker: prefix})
+	if err != nil {
+		return moment, false, err
+	}
+	return time.Unix(0, findContinuousStart(listLifetimes(page), moment.UnixNano())), !page.IsTruncated, nil
+}
+
 func listLifetimes(page *bucket.Page) (lifetimes []keyLifetime) {
 	var end int64
 	for index, listed := range page.Versions { // Those of one key are newest first.

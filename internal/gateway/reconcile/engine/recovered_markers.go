@@ -62,3 +62,12 @@ func (s *StoredInheritance) ListUntil(storeTime time.Time) []namespace.FormerPer
 	return MergeFormerPermissions(s.Former,
 		[]namespace.FormerPermissions{{Attributes: s.Current, EndTime: storeTime.Truncate(time.Second).UnixNano()}})
 }
+
+// GetChangeTime returns a whole second that does not follow the change of permissions which marker stores.
+func GetChangeTime(marker *bucket.Object) time.Time {
+	former := parseFormerPermissions(marker)
+	if exportID, _ := parseExportMetadata(marker); exportID == "" || len(former) == 0 {
+		return marker.LastModified
+	}
+	return time.Unix(0, min(former[len(former)-1].EndTime, marker.LastModified.UnixNano()))
+}
