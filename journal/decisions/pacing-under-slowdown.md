@@ -27,3 +27,8 @@ The 5%, and a minimum of 8 refusals, keep the occasional 503 of Amazon S3 and a 
 | Move of 3,000 files, 500 accepted | not measured again | 3,343 writes |
 
 Exports that `duplexfs sync` or strict mode waits for are not paced; their callers retry every 100 ms.
+
+## Two refusing prefixes
+
+An independent tester (a model) found that two refusing prefixes widened the pacing to the whole bucket, so that saves below a healthy third took up to 49 s. A top-level prefix is now paced only after a refusal of its own,
+unless over 64 have one. The slowest such save then took 0.1 s (`TestTwoRefusingPrefixesDoNotPaceAThird`). Two refusing subdirectories of one top-level prefix still slow their siblings, and `status` still names the common prefix.

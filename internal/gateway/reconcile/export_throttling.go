@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"context"
-	"strings"
 
 	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/gateway/reconcile/admission"
@@ -75,11 +74,10 @@ func (s *scheduler) recordThrottling(t *task, err error) {
 	}
 }
 
-// awaitThrottledBacklog waits while directory is below the paced prefix and the saves there would be exported late.
+// awaitThrottledBacklog waits while the files of directory are paced and the saves there would be exported late.
 func (s *Service) awaitThrottledBacklog(ctx context.Context, host string, directory model.InodeID) error {
-	pacedPrefix, _ := s.workers.throttle.GetPacing()
 	record, err := s.engine.GetCurrentDirectory(ctx, directory)
-	if err == nil && !strings.HasPrefix(record.Prefix, pacedPrefix) {
+	if err == nil && !s.workers.throttle.IsPaced(record.Prefix) {
 		return nil
 	}
 	return s.workers.backlog.AwaitThrottledCapacity(ctx, host)

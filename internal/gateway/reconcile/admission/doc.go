@@ -6,6 +6,7 @@
 // in the last drainTime. It also waits while an export has been queued for maxQueueTime. Stuck keys do not count.
 //
 // Once the store answers over maxRefusedShare of the exports and moves with SlowDown, the gateway paces them below the
-// longest prefix that the refused keys share. It lowers the rate by decreaseFactor, to no less than minRate, and raises
-// it until the store refuses again. Saves go before moves, and other prefixes keep their speed.
+// longest prefix that the refused keys share, except in top-level prefixes without a refusal. It lowers the rate by
+// decreaseFactor, to no less than minRate, and raises it until the store refuses again. Saves go before moves, and
+// other prefixes keep their speed.
 package admission

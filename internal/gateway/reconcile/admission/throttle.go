@@ -41,6 +41,8 @@ const (
 	quietTime = 5 * time.Second
 	// maxFreshRefusalCount is the number of refusals after which a key may be refused for a reason of its own.
 	maxFreshRefusalCount = 3
+	// With more refused top-level prefixes than maxTopLevelCount, all of them are paced.
+	maxTopLevelCount = 64
 )
 
 // Priority orders the exports that wait for a permit.
@@ -68,7 +70,8 @@ func GetPriority(isSave bool, refusalCount int) Priority {
 }
 
 // Throttle paces the exports of one gateway while the store answers SlowDown. It covers the longest directory
-// prefix that all refused keys share, so other prefixes keep their speed. It is safe for concurrent use.
+// prefix that all refused keys share, but no top-level prefix without a refusal, so other prefixes keep their speed.
+// It is safe for concurrent use.
 //
 // A limit on concurrency cannot do this: with one export at a time, a store that refuses within
 // a millisecond still gets a thousand requests per second.
@@ -87,6 +90,8 @@ type Throttle struct {
 // episode lasts from a refusal until a measurement finds the refusals rare, or until they have ceased.
 type episode struct {
 	prefix string
+	// topLevels has the result of getTopLevel for each refused key.
+	topLevels map[string]bool
 	// rate is 0 during the first interval, which only measures.
 	rate float64
 	// permitCount is what the rate has added and no export has used.
@@ -95,6 +100,13 @@ type episode struct {
 	lastRefusalTime   time.Duration
 	noise             noiseEstimate
 	sample
+}
+
+// getTopLevel returns the first component of key with its slash, or "" for a key of the root directory.
+func getTopLevel(key string) string { return key[:strings.IndexByte(key, '/')+1] }
+
+func (e *episode) coversKey(key string) bool {
+	return strings.HasPrefix(key, e.prefix) && (len(e.topLevels) > maxTopLevelCount || e.topLevels[getTopLevel(key)])
 }
 
 // noiseEstimate is the share of exports that the store refuses at any rate.
@@ -151,10 +163,14 @@ func (t *Throttle) GetPacing() (prefix string, rate float64) {
 	return t.episode.prefix, t.episode.rate
 }
 
-// IsPaced reports whether the export of key needs a permit.
+// IsPaced reports whether the export of key needs a permit. The prefix of a directory stands for its files.
 func (t *Throttle) IsPaced(key string) bool {
-	prefix, rate := t.GetPacing()
-	return rate > 0 && strings.HasPrefix(key, prefix)
+	if !t.hasEpisode.Load() {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.episode != nil && t.episode.rate > 0 && t.episode.coversKey(key)
 }
 
 // AwaitPermit queues usePermit, which Run calls in its turn. It reports false if it no longer needs the permit.
@@ -179,7 +195,7 @@ func (t *Throttle) RecordAcceptance(key string) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.episode != nil && strings.HasPrefix(key, t.episode.prefix) {
+	if t.episode != nil && t.episode.coversKey(key) {
 		t.episode.acceptedCount++
 	}
 }
@@ -191,13 +207,17 @@ func (t *Throttle) RecordRefusal(key string, refusalCount int) {
 	defer t.mutex.Unlock()
 	if t.episode == nil || !strings.HasPrefix(key, t.episode.prefix) {
 		prefix, _ := keymap.SplitKey(key)
+		topLevels := map[string]bool{}
 		if t.episode != nil {
-			prefix = bucket.FindCommonPrefix(t.episode.prefix, key)
+			prefix, topLevels = bucket.FindCommonPrefix(t.episode.prefix, key), t.episode.topLevels
 		}
 		// The rate of a narrower prefix says nothing about this one, so the measurement starts again.
-		t.episode = &episode{prefix: prefix, sample: sample{startTime: now}}
+		t.episode = &episode{prefix: prefix, topLevels: topLevels, sample: sample{startTime: now}}
 		t.hasEpisode.Store(true)
 		t.wakeRun()
+	}
+	if !t.episode.coversKey(key) {
+		t.episode.topLevels[strings.Clone(getTopLevel(key))] = true
 	}
 	t.episode.lastRefusalTime = now
 	t.episode.refusedCount++

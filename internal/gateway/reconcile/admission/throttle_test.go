@@ -1,11 +1,14 @@
 package admission
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"duplexfs.dev/duplexfs/internal/platform/clock"
 )
 
 // simulateEpisode returns the accepted exports per second and the refused share, in the second of two minutes. The
@@ -46,4 +49,21 @@ func TestRateStaysBelowTheLimitOfTheStore(t *testing.T) {
 		require.Greater(t, acceptedRate, 0.7*storeRate)
 		require.Less(t, refusedShare, maxRefusedShare)
 	}
+}
+
+func TestTwoRefusingPrefixesDoNotPaceAThird(t *testing.T) {
+	throttle := NewThrottle()
+	for range minRefusalCount {
+		throttle.RecordRefusal("hot0/d/file", 0)
+		throttle.RecordRefusal("hot1/d/file", 0)
+	}
+	throttle.advanceEpisode(clock.Now() + controlInterval)
+	require.True(t, throttle.IsPaced("hot0/other") && throttle.IsPaced("hot1/"))
+	require.False(t, throttle.IsPaced("claims/file") || throttle.IsPaced("file"))
+	throttle.RecordRefusal("claims/file", 0)
+	require.True(t, throttle.IsPaced("claims/other"))
+	for index := range maxTopLevelCount {
+		throttle.RecordRefusal(fmt.Sprint(index, "/file"), 0)
+	}
+	require.True(t, throttle.IsPaced("file"))
 }
