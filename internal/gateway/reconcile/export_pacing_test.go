@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -80,4 +81,23 @@ func TestOnlyTransientFailuresStayInTheBacklog(t *testing.T) {
 		return s.failingCount == 20 && s.workers.backlog.HasCapacity(deniedSize) &&
 			!s.workers.backlog.HasCapacity(throttledSize)
 	})
+}
+
+// See journal/bugs/hanging-exports-fill-the-backlog.md.
+func TestKnownBugExportsThatTimeOutInOneDirectoryBlockTheSavesOfOthers(t *testing.T) {
+	const fileCount, fileSize = 16, 17 << 20
+	var s *scheduler
+	s = startScheduler(t, fakeWorker{exportKey: func(key string) error {
+		return cmp.Or(s.admitWrite(key, fileSize), status.Errorf(status.Unavailable, "a part has timed out"))
+	}})
+	for index := range fileCount {
+		s.addMark(fmt.Sprint("video/", index))
+	}
+	waitUntil(t, func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.failingCount == fileCount
+	})
+	// A retry begins in the class of its last size, so this holds at any moment until the keys are stuck.
+	require.False(t, s.workers.backlog.HasCapacity(2<<20), "the known bug did not show")
 }
