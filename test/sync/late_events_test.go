@@ -166,23 +166,47 @@ func TestFileLosesOnlyToAPutAndDeleteThatFollowItsCreation(t *testing.T) {
 	f.WaitForTree(e2e.Tree{"earlier": "file", "later.conflict": "file"})
 }
 
+// createDuringOutage returns the new file "document". It leaves the feed stalled, and the store with rules.
+func createDuringOutage(f *e2e.Fixture, rules ...control.Rule) *fileagent.File {
+	stalledFeed := control.FeedFaults{Stalled: true}
+	outage := control.Rule{Action: control.Disconnect, AccessKeys: []string{f.Cluster.Gateways[0].AccessKey}}
+	f.SetStoreFaults(control.Faults{Feed: stalledFeed, Rules: []control.Rule{outage}})
+	f.WaitForClusterProblem("has no contact")
+	opened := make(chan *fileagent.File, 1)
+	go func() {
+		file, err := f.Hosts[0].Open("document", os.O_WRONLY|os.O_CREATE)
+		assert.NoError(f.T, err)
+		opened <- file
+	}()
+	time.Sleep(time.Second / 2) // A create that starts after the outage has the same result.
+	f.SetStoreFaults(control.Faults{Feed: stalledFeed, Rules: rules})
+	file := <-opened
+	require.NotNil(f.T, file)
+	return file
+}
+
+func TestFileThatIsCreatedDuringAnOutageAndSavedTwiceLosesToALaterPutAndDelete(t *testing.T) {
+	f := e2e.StartMinimalCluster(t)
+	runWithStalledFeed(f, func() {
+		file := createDuringOutage(f, control.Rule{
+			Action: control.Throttle, Operations: []string{"PutObject"}, KeyPrefix: f.Bucket.Prefix + "document",
+			AccessKeys: []string{f.Cluster.Gateways[0].AccessKey},
+		})
+		for _, part := range []string{"first ", "second"} {
+			require.NoError(t, file.WriteAll([]byte(part)))
+			require.NoError(t, file.Sync())
+		}
+		require.NoError(t, file.Close())
+		f.PutObject("document", "object")
+		f.DeleteObject("document")
+	})
+	f.WaitForTree(e2e.Tree{"document.conflict": "first second"})
+}
+
 func TestFileThatIsCreatedDuringAnOutageLosesToALaterPutAndDelete(t *testing.T) {
 	f := e2e.StartMinimalCluster(t)
 	runWithStalledFeed(f, func() {
-		stalledFeed := control.FeedFaults{Stalled: true}
-		outage := control.Rule{Action: control.Disconnect, AccessKeys: []string{f.Cluster.Gateways[0].AccessKey}}
-		f.SetStoreFaults(control.Faults{Feed: stalledFeed, Rules: []control.Rule{outage}})
-		f.WaitForClusterProblem("has no contact")
-		opened := make(chan *fileagent.File, 1)
-		go func() {
-			file, err := f.Hosts[0].Open("document", os.O_WRONLY|os.O_CREATE)
-			assert.NoError(t, err)
-			opened <- file
-		}()
-		time.Sleep(time.Second / 2) // A create that starts after the outage has the same result.
-		f.SetStoreFaults(control.Faults{Feed: stalledFeed})
-		file := <-opened
-		require.NotNil(t, file)
+		file := createDuringOutage(f)
 		require.NoError(t, file.WriteAll([]byte("file")))
 		f.PutObject("document", "object")
 		f.DeleteObject("document")

@@ -130,7 +130,9 @@ func (e *Engine) importDeleteOfBase(ctx context.Context, key string) error {
 // NewFailedCheck returns a check that counts each change since the second of storeTime as a race. storeTime is a result
 // of Store.GetTime.
 func NewFailedCheck(storeTime time.Time) *namespace.TargetCheck {
-	return &namespace.TargetCheck{MinTime: storeTime.Truncate(namespace.WriteTimeResolution).UnixNano()}
+	return &namespace.TargetCheck{
+		MinTime: storeTime.Truncate(namespace.WriteTimeResolution).UnixNano(), Revision: namespace.AllRevisions,
+	}
 }
 
 func (e *Engine) checkTargetKey(

@@ -69,6 +69,8 @@ func TestSequentialCallsGiveTheResultOfTheirOrderUnderLateEvents(t *testing.T) {
 		"save d/a; DELETE d/a; rename d/a b":                   {""},
 		"rename d e; PUT d/a; DELETE d/a":                      {"e/a=1"},
 		"rename d e; PUT e/a; DELETE e/a":                      {""},
+		"rename d e; save e/a; PUT e/a; DELETE e/a":            {""},
+		"PUT e/a; DELETE e/a; rename d e; save e/a":            {"e/a=3"},
 		"PUT e/a; DELETE e/a; rename d e":                      {"e/a=1"},
 		"PUT e/a; DELETE e/a; rename d e; PUT e/a; DELETE e/a": {""},
 		"PUT e/b; DELETE e/b; rename d e; PUT e/a; DELETE e/a": {""},

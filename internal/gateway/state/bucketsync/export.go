@@ -119,7 +119,11 @@ func (keyTablePeer) ApplyExport(txn *statemachine.Txn, export *keytable.Export) 
 			Key: previous.Key, Released: previous.Version, Class: export.Class, Owner: entry.GetSourceOwner(),
 		})
 	}
-	key := namespace.LoadParent(txn, entry).GetKey(entry.GetRef().Location.Name, model.KindFile)
+	directory := namespace.LoadParent(txn, entry)
+	if txn.ClusterVersion >= 5 { // The walk gives no TargetCheck to a file that has been exported to its new key.
+		directory.ApplyPendingMove(entry)
+	}
+	key := directory.GetKey(entry.GetRef().Location.Name, model.KindFile)
 	if key != object.Key {
 		notices = append(notices, keytable.Notice{Key: key, Class: export.Class})
 	}

@@ -23,6 +23,7 @@ type TargetCheck struct {
 	MinTime int64
 	// Revision is the last one of the file whose writer cannot have started after an unnoticed delete. Until the first
 	// export, a writer's own check notices that delete, unless the store names no marker and so MinTime is set.
+	// In a command, AllRevisions says that MinTime has another cause.
 	Revision model.Revision
 	// UnorderedTime, if not 0, exceeds the time of each delete marker that the check has missed. A marker before that time
 	// counts as later only if the version that it deletes is no older than MinTime.
@@ -30,6 +31,9 @@ type TargetCheck struct {
 	// Markers is set only in the check of a prefix. It has delete markers that neither time orders, one for each key.
 	Markers []TargetMarker
 }
+
+// AllRevisions is the TargetCheck.Revision that covers each save before the first export.
+const AllRevisions model.Revision = math.MaxUint64
 
 // TargetMarker has the fields of the TargetCheck of one key below a checked prefix.
 type TargetMarker struct{ KeyHash, VersionHash uint64 }
@@ -47,11 +51,11 @@ func (e *Entry) recordTargetCheck(txn *statemachine.Txn, check *TargetCheck) {
 	e.Sync.TargetCheck = nil
 	if check != nil {
 		e.Sync.TargetCheck = new(*check)
-		e.Sync.TargetCheck.Revision, e.Sync.TargetCheck.Markers = math.MaxUint64, nil
+		e.Sync.TargetCheck.Revision, e.Sync.TargetCheck.Markers = AllRevisions, nil
 		if check.KeyHash == 0 {
 			e.Sync.TargetCheck.KeyHash = e.hashKey(txn)
 		}
-		if check.MinTime != 0 {
+		if check.MinTime != 0 && check.Revision != AllRevisions {
 			e.Sync.TargetCheck.Revision = e.getFirstSavedRevision()
 		}
 	}
@@ -92,8 +96,7 @@ func (e *Entry) applyMoveChecks(move *DirectoryMove, key string) (isChanged bool
 	if move.MinTargetTime != 0 && (sync.TargetCheck == nil || sync.TargetCheck.KeyHash != keyHash) &&
 		(sync.Source == nil || sync.Source.Key != key) {
 		sync.TargetCheck = &TargetCheck{
-			KeyHash: keyHash, MinTime: move.MinTargetTime, Revision: e.getFirstSavedRevision(),
-			UnorderedTime: move.UnorderedTargetTime,
+			KeyHash: keyHash, MinTime: move.MinTargetTime, Revision: AllRevisions, UnorderedTime: move.UnorderedTargetTime,
 		}
 		for _, marker := range move.TargetMarkers {
 			if marker.KeyHash == keyHash {
