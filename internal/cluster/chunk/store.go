@@ -172,7 +172,8 @@ func (s *Store) writeLocal(ctx context.Context, ref chunkref.Ref, data []byte, i
 		return err
 	}
 	defer s.diskWrites.Release(1)
-	isCached := s.cache.acceptsChunk(ref, isOrigin)
+	// Damage that a read finds from here on can be in the new file.
+	isCached, wasDamaged := s.cache.acceptsChunk(ref, isOrigin), s.isDamaged(ref)
 	// Fault injection buffers writes in unaligned memory.
 	bypassCache := (!isOrigin || isCached) && len(data) >= minDirectBytes && !s.node.Config().FaultInjection
 	if err := s.files.writeChunk(ref, data, bypassCache); err != nil {
@@ -182,7 +183,9 @@ func (s *Store) writeLocal(ctx context.Context, ref chunkref.Ref, data []byte, i
 		}
 		return status.Errorf(code, "write a chunk on node %d: %v", s.node.ID(), err)
 	}
-	s.damaged.Delete(ref)
+	if wasDamaged {
+		s.damaged.Delete(ref)
+	}
 	if isCached {
 		s.cache.addChunk(ref, data)
 	}
