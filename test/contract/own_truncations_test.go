@@ -1,7 +1,11 @@
 package contract
 
 import (
+	"maps"
+	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
@@ -153,6 +157,35 @@ os.close(truncator)`)
 	f.RequireRetainedCopies(e2e.RetainedCopies{
 		"truncated": {"oldnew"}, "overwritten": {"new"}, "unsaved": {"\x00\x00\x00\x00new"},
 	})
+}
+
+func TestTruncationOfAppendsToAConflictCopyLeavesARetainedCopy(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
+write_file(local + "log", b"old")
+appender = os.open(local + "log", os.O_WRONLY | os.O_TRUNC | os.O_APPEND)
+os.write(appender, b"first")
+os.ftruncate(appender, 9)
+write_file(local + "log", b"1")
+os.write(appender, b"new")
+os.ftruncate(appender, 4)
+os.close(appender)`)
+	f.RunTool("sync", f.Directory)
+	copies, err := f.ReadRetainedCopies()
+	require.NoError(t, err)
+	require.Contains(t, slices.Concat(slices.Collect(maps.Values(copies))...), "first\x00\x00\x00\x00new")
+}
+
+func TestKnownBugTruncationAfterALostRewriteRemovesAppendedBytes(t *testing.T) {
+	devclustertest.ExpectViolation(t, "truncation after a lost rewrite", e2e.UseSharedCluster(t).FindViolation("123n", `
+write_file(local + "log", b"old")
+rewriter = os.open(local + "log", os.O_WRONLY | os.O_TRUNC)
+write_file(local + "log", b"abc", os.O_APPEND)
+os.write(rewriter, b"123")
+os.close(rewriter)
+write_file(local + "log", b"new", os.O_APPEND)
+os.truncate(local + "log", 4)
+print(read_file(local + "log").decode())`))
 }
 
 func TestEarlierTruncationRemovesNoBytesThatItsHandleHasFollowed(t *testing.T) {

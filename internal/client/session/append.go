@@ -103,8 +103,8 @@ func (h *openHandle) appendPart(caller Caller, data []byte) error {
 		return errFileTooLarge
 	}
 	return h.applyChange(caller, func() error {
-		h.recordDisplacedAppend()
 		h.bufferBytes(data, appendOffset)
+		h.recordDisplacedAppend(h.Size() - uint64(len(data)))
 		h.scheduleAppendSave()
 		return h.compactWrites()
 	})

@@ -16,13 +16,13 @@ import (
 // isAppending reports whether the unsaved changes of h include O_APPEND writes.
 func (h *openHandle) isAppending() bool { return h.writing.timer != nil }
 
-// recordDisplacedAppend precedes an O_APPEND write.
-func (h *openHandle) recordDisplacedAppend() {
+// recordDisplacedAppend follows an O_APPEND write at offset.
+func (h *openHandle) recordDisplacedAppend(offset uint64) {
 	hasOtherSize := func(other *openHandle) bool {
-		isDifferent := other.Size() != h.Size() || other == h && h.isOutdated()
-		return other.hasChanges() && other.Kind() != handle.Appended && isDifferent
+		return other != h && other.hasChanges() && other.Kind() != handle.Appended && other.Size() != offset
 	}
-	if !h.session.config.KeepsViews && slices.ContainsFunc(h.inode.writers, hasOtherSize) {
+	hasOwnEnd := h.Copy() != nil || h.Kind() != handle.Appended && h.isOutdated() // No merge moves these bytes.
+	if !h.session.config.KeepsViews && (hasOwnEnd || slices.ContainsFunc(h.inode.writers, hasOtherSize)) {
 		h.inode.hasDisplacedAppends = true
 	}
 }
