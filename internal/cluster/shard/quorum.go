@@ -92,10 +92,13 @@ func (c Client) PlanQuorums(ctx context.Context, lost []membership.NodeID) (*Quo
 		return c.PlanQuorums(ctx, lost)
 	}
 	for _, id := range lost {
-		member := plan.topology.GetMember(id)
-		if member == nil {
-			return nil, fmt.Errorf("--lost %d is not a gateway of this cluster: see duplexfs node list", id)
+		if plan.topology.GetMember(id) == nil {
+			if !canHaveJoined(known, id) {
+				return nil, fmt.Errorf("--lost %d is not a gateway of this cluster: see duplexfs node list", id)
+			}
+			plan.topology.AddMember(membership.Member{ID: id})
 		}
+		member := plan.topology.GetMember(id)
 		member.State, member.IsDown = membership.StateRemoved, true
 	}
 	replicas := make([][]Survivor, len(known.Shards))
@@ -121,6 +124,14 @@ func (c Client) PlanQuorums(ctx context.Context, lost []membership.NodeID) (*Quo
 		plan.addShard(statemachine.ShardID(shard), replicas[shard], lost)
 	}
 	return plan, nil
+}
+
+// canHaveJoined reports whether the lost nodes can have issued id while the survivors, which have topology, were down.
+// Its removal refuses its certificate, and keeps a later node from getting the id.
+func canHaveJoined(topology *membership.Topology, id membership.NodeID) bool {
+	const maxUnseenCount = 100
+	return id >= membership.GetFirstNodeID(topology.Site) &&
+		id <= topology.Members[len(topology.Members)-1].ID+maxUnseenCount
 }
 
 func (p *QuorumPlan) addShard(shard statemachine.ShardID, replicas []Survivor, lost []membership.NodeID) {
