@@ -367,18 +367,13 @@ func (p *exportPlan) addResult(file *survivingFile, result *exportResult) {
 
 // deleteObsolete follows exportSaves, so the old key of a renamed file outlives the creation of its new one.
 func (p *exportPlan) deleteObsolete(ctx context.Context) error {
+	backups, err := p.releaseBackups(ctx)
+	if err != nil {
+		return err
+	}
 	// A marker stays while its prefix has other keys, so the deepest keys go first.
 	byDepth := map[int]map[statemachine.ShardID][]model.ObjectRef{}
-	obsolete, obsoleteRows := p.listObsoleteVersions(), map[statemachine.ShardID][]namespace.ReportRow{}
-	for _, backup := range p.backups {
-		if p.isStoredElsewhere(backup.original) {
-			obsolete = append(obsolete, backup.copy)
-			obsoleteRows[backup.shard] = append(obsoleteRows[backup.shard], namespace.ReportRow{
-				Name: backupRowPrefix + backup.copy.Key,
-			})
-		}
-	}
-	for _, version := range obsolete {
+	for _, version := range append(p.listObsoleteVersions(), backups...) {
 		depth, shard := strings.Count(strings.TrimSuffix(version.Key, "/"), "/"), p.getKeyShard(version.Key)
 		if byDepth[depth] == nil {
 			byDepth[depth] = map[statemachine.ShardID][]model.ObjectRef{}
@@ -396,7 +391,25 @@ func (p *exportPlan) deleteObsolete(ctx context.Context) error {
 			return err
 		}
 	}
-	return p.storeRows(ctx, obsoleteRows)
+	return nil
+}
+
+// releaseBackups returns the backups that are no longer needed, also those of an interrupted run. Their rows say so
+// before any is deleted.
+func (p *exportPlan) releaseBackups(ctx context.Context) ([]model.ObjectRef, error) {
+	rows := map[statemachine.ShardID][]namespace.ReportRow{}
+	for _, backup := range p.backups {
+		if p.isStoredElsewhere(backup.original) {
+			row := makeReportRow(backupRowPrefix+backup.copy.Key, Report{ObsoleteBackup: &backup.copy})
+			rows[backup.shard] = append(rows[backup.shard], row)
+		}
+	}
+	err := p.storeRows(ctx, rows)
+	if err != nil {
+		return nil, err
+	}
+	report, err := p.readReport(ctx)
+	return report.obsoleteBackups, err
 }
 
 // listObsoleteVersions also reports each released version that must stay.

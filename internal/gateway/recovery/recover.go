@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"duplexfs.dev/duplexfs/internal/api/model"
 	"duplexfs.dev/duplexfs/internal/cluster/membership"
 	"duplexfs.dev/duplexfs/internal/cluster/shard"
 	"duplexfs.dev/duplexfs/internal/cluster/statemachine"
@@ -63,6 +64,8 @@ type Report struct {
 	// DoubtfulChanges and DoubtfulClusterChanges are the result of AddAuditLog.
 	DoubtfulChanges        []AuditedChange        `json:"doubtful_changes"`
 	DoubtfulClusterChanges []AuditedClusterChange `json:"doubtful_cluster_changes"`
+	// ObsoleteBackup is a temporary conflict copy that is to be deleted. Only a stored row has one.
+	ObsoleteBackup *model.ObjectRef `json:"obsolete_backup,omitempty"`
 }
 
 // RecoveredShard is a shard that continues from a minority.
@@ -309,6 +312,9 @@ func (r *Report) AddAuditLog(auditLog io.Reader) error {
 		if change.Action == auditlog.GapMessage && len(completeUntil) > 0 { // It stands for a change on any shard.
 			limit = slices.MinFunc(slices.Collect(maps.Values(completeUntil)), time.Time.Compare)
 			change.Path, isBehind = "/", true
+		}
+		if change.Action == "set attributes" && change.Path == "" { // The root directory has the empty path.
+			change.Path = "/"
 		}
 		if change.Path != "" && isBehind && change.Time.After(limit) {
 			r.DoubtfulChanges = append(r.DoubtfulChanges, change)

@@ -112,6 +112,7 @@ func (r *recovery) storeExportReport(ctx context.Context, report, earlier *Repor
 type storedReport struct {
 	*Report
 	isExported, hasSystemRow bool
+	obsoleteBackups          []model.ObjectRef
 	// deletions has each row without its value.
 	deletions map[statemachine.ShardID][]namespace.ReportRow
 }
@@ -129,6 +130,9 @@ func (r *recovery) readReport(ctx context.Context) (*storedReport, error) {
 			report.Exceptions = append(report.Exceptions, part.Exceptions...)
 			report.UndeletedKeys = append(report.UndeletedKeys, part.UndeletedKeys...)
 			report.SystemShard = cmp.Or(report.SystemShard, part.SystemShard)
+			if part.ObsoleteBackup != nil {
+				report.obsoleteBackups = append(report.obsoleteBackups, *part.ObsoleteBackup)
+			}
 			report.hasSystemRow = report.hasSystemRow || row.Name == systemRowName
 			report.isExported = report.isExported || row.Name == exportedRowName
 			report.deletions[request.Shard] = append(report.deletions[request.Shard], namespace.ReportRow{Name: row.Name})
