@@ -419,10 +419,12 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [An NFS close returned before its publication](bugs/nfs-close-before-publication.md)
 - [An NFS close hid the loss of an edit](bugs/nfs-close-hid-a-lost-edit.md)
 - [Two clusters looked like one NFS server](bugs/nfs-clusters-looked-like-one-server.md)
+- [Calls of NFS hosts fail during repeated takeovers (open in part)](bugs/nfs-errors-during-repeated-takeovers.md)
 - [An NFS lock request that failed had effects](bugs/nfs-failed-lock-had-effects.md)
 - [An NFS holder that had changed its user was not fenced](bugs/nfs-holder-changed-its-user.md)
 - [An NFS lock holder lost its write after it had emptied its file by name](bugs/nfs-holder-lost-its-write-after-a-truncation.md)
 - [An NFS holder used the size from before its lock](bugs/nfs-holder-used-its-cached-size.md)
+- [A file fails for an hour after its NFS host and that host's gateway have died (open)](bugs/nfs-host-and-gateway-died-together.md)
 - [An NFS host that returned before its takeover lost its opens](bugs/nfs-host-returned-before-its-takeover.md)
 - [A late reply gave an NFS lock holder an old size](bugs/nfs-late-reply-restored-an-old-size.md)
 - [An NFS listing ended early after a takeover](bugs/nfs-listing-ended-early.md)
@@ -575,6 +577,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [`restore` opened a private file below a marker that an object client had written again](bugs/restore-below-rewritten-marker.md)
 - [On MinIO, restore created a directory that the store does not list](bugs/restore-created-an-unlisted-directory.md)
 - [`restore` left a directory with wrong permissions after the delete of a marker, and did not say so](bugs/restore-guessed-a-directorys-permissions.md)
+- [`restore` silently gave an upload or an implicit directory other permissions](bugs/restore-in-the-second-of-a-chmod.md)
 - [Restore made a conflict copy of the content that it reverted](bugs/restore-made-conflict-copy.md)
 - [`restore --at` selected an upload that was never current](bugs/restore-of-buried-upload.md)
 - [`restore` reported success for directories that kept later permissions](bugs/restore-of-directory-without-its-marker.md)

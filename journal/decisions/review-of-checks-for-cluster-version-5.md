@@ -82,8 +82,8 @@ No gate is missing.
 
 | File | What is weaker | Prescribed? |
 |---|---|---|
-| `test/nfs/exerciser_test.go` | The timeout of 5 minutes applies to each 20 of the 1,000 operations, so only a lack of progress fails. It was changed after a timeout under load. | No |
-| `test/nfs/random_hosts.py` | With `-hosts-interrupt`, which CI does not pass, a read of the report may fail with `EIO` or `ESTALE`. | No. `docs/nfs.md` lists that limit, but a gateway's failure should change no answer. |
+| `test/nfs/exerciser_test.go` | The timeout of 5 minutes applies to each 20 of the 1,000 operations, so only a lack of progress fails. It was changed after a timeout under load. | No, and it stays. The emulated guest is shared with seven other tests, so one timeout for the whole run asserted a speed. Each operation and its check are unchanged, and a hang still fails. The seed stays fixed so that CI is repeatable, and `-exerciser-seed 0` draws new ones. |
+| `test/nfs/random_hosts.py` | With `-hosts-interrupt`, which CI does not pass, a read of the report may fail with `EIO` or `ESTALE`. | No. `docs/nfs.md` lists that limit, but a gateway's failure should change no answer. It was [narrowed later](../bugs/nfs-errors-during-repeated-takeovers.md). |
 | `test/nfs/random_hosts_test.go` | The same number of steps is drawn from 9 kinds instead of 6, so each earlier kind runs less often. The final checks are stricter. | Neutral |
 | `verify/check/failures.go`, `verify/soak/incidents.go` | An early error is also excused by measured starvation, or by an excused timeout of the same process. | Yes: both can fail handles. |
 | `verify/check/conflicts.go` | A PUT that a backup's rename has moved may become a conflict copy if another object request follows. | Yes: moved content loses to the bucket. |

@@ -104,3 +104,27 @@ func TestTruncationAfterAGrantSucceedsWhereItIsExact(t *testing.T) {
 		require.NoError(t, os.Remove(f.getPath("state")))
 	}
 }
+
+// Linux fills a page beyond its cached size with zeros, and sends all of it with the second write.
+func TestHolderThatWritesFirstKeepsTheRecordsOfAnotherHost(t *testing.T) {
+	f := newFixture(t)
+	h := f.mountHost(1)
+	for index, test := range []struct{ prelude, write, errno, expected string }{
+		{"pass", `b"C", 2`, `"EIO"`, "Abc"},
+		{"pass", `b"BCD", 1`, "None", "ABCD"},
+		{"os.fstat(table)", `b"\0C", 1`, "None", "A\x00C"},
+	} {
+		name := fmt.Sprint("table", index)
+		f.writeFile(name, "")
+		h.runSource(defineOpens + fmt.Sprintf("\n\t\ttable = os.open(%q, os.O_RDWR)", name))
+		f.writeFile(name, "abc")
+		h.runSource(fmt.Sprintf(`
+		fcntl.lockf(table, fcntl.LOCK_EX)
+		%s
+		write_synced(table, b"A")
+		os.pwrite(table, %s)
+		assert_equal(get_errno(os.fsync, table), %s)
+		get_errno(os.close, table)`, test.prelude, test.write, test.errno))
+		f.requireContent(name, test.expected)
+	}
+}

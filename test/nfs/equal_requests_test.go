@@ -15,7 +15,8 @@ import (
 
 var comparesRequests = flag.Bool("equal-requests", false, "run TestProgramsSendEqualRequests")
 
-// programPair has two programs that need different results. Each step starts with the index of its process.
+// programPair has two programs that need different results. Each step starts with the index of its process,
+// or with F if the FUSE host writes the rest to the file.
 type programPair struct {
 	content       string
 	first, second []string
@@ -97,6 +98,26 @@ var programPairsByName = map[string]programPair{
 		second: []string{`0 import ctypes; times = (ctypes.c_long * 4)(0, (1 << 30) - 2, 0, (1 << 30) - 1)`,
 			`0 ctypes.CDLL(None).futimens(os.open("f", os.O_RDWR), times)`},
 	},
+	"write beside a record that the host has not seen, or over it with zeros": {
+		first: []string{`0 f = os.open("f", os.O_RDWR)`, `F abc`, `0 fcntl.lockf(f, fcntl.LOCK_EX); write_synced(f, b"A")`,
+			`0 os.lseek(f, 2, 0); write_synced(f, b"C")`},
+		second: []string{`0 f = os.open("f", os.O_RDWR)`, `F abc`, `0 fcntl.lockf(f, fcntl.LOCK_EX); write_synced(f, b"A")`,
+			`0 write_synced(f, b"\0C")`},
+	},
+	"append at an outdated end, or after a hole": {
+		content: strings.Repeat("a", 8192),
+		first: []string{`0 f = os.open("f", os.O_RDWR)`, `F a`, `0 fcntl.lockf(f, fcntl.LOCK_EX); os.write(f, b"A" * 4096)`,
+			`0 os.lseek(f, 0, os.SEEK_END); write_synced(f, b"B")`},
+		second: []string{`0 f = os.open("f", os.O_RDWR)`, `F a`, `0 fcntl.lockf(f, fcntl.LOCK_EX); os.write(f, b"A" * 4096)`,
+			`0 os.lseek(f, 8192, 0); write_synced(f, b"B")`},
+	},
+	"ftruncate to the end of a cached write, or to the real size after fsync": {
+		content: "1",
+		first: []string{`0 f = os.open("f", os.O_RDWR)`, `F abc`, `0 fcntl.flock(f, fcntl.LOCK_EX); os.write(f, b"A")`,
+			`0 get_errno(os.ftruncate, f, 1)`},
+		second: []string{`0 f = os.open("f", os.O_RDWR)`, `F abc`, `0 fcntl.flock(f, fcntl.LOCK_EX); write_synced(f, b"A")`,
+			`0 get_errno(os.ftruncate, f, 3)`},
+	},
 	"close, or kill": {
 		content: "old",
 		first:   []string{`0 run_shell("exec >f; printf half")`},
@@ -137,7 +158,11 @@ func (f *fixture) traceProgram(pair programPair, steps []string) []string {
 	}
 	stop := h.StartRecording()
 	for _, step := range steps {
-		processes[step[0]-'0'].runSource(step[2:])
+		if step[0] == 'F' {
+			f.writeFile("f", step[2:])
+		} else {
+			processes[step[0]-'0'].runSource(step[2:])
+		}
 	}
 	return f.describeRequests(stop())
 }

@@ -65,6 +65,20 @@ func TestUnlinkedScratchFileSurvivesATakeover(t *testing.T) {
 	devclustertest.ExpectViolation(t, "scratch file after a takeover", h.checkSource(`write_synced(scratch, b"b")`))
 }
 
+func TestTruncationToAnOutdatedSizeIsNotDroppedByATakeover(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("state", "")
+	h := f.mountHost(0)
+	h.runSource(`state = os.open("state", os.O_RDWR)`)
+	f.writeFile("state", "another host's")
+	h.runSource(`fcntl.flock(state, fcntl.LOCK_EX)`)
+	// This is the bitmap and the value of a SETATTR with only the server's time as the modification time.
+	marker := encodeName("\x00\x00\x00\x00", 2, 0, 1<<(nfsv4.FATTR4_TIME_MODIFY_SET-32))
+	h.interruptRequest(`error = get_errno(os.ftruncate, state, 0)`, marker, 1)
+	devclustertest.ExpectViolation(t, "ftruncate during a takeover",
+		h.checkSource(`assert error or os.fstat(state).st_size == 0`))
+}
+
 // The cluster cannot tell a dead host from one that waits for its gateway, and has a CLOSE to send.
 func TestFileOfADeadHostAndGatewayCanBeOpenedAfterItsLease(t *testing.T) {
 	f := newClusterFixture(t,

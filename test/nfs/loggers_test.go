@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/nfsclient"
 )
 
 var logStepCount = flag.Int("log-steps", 15, "the steps of each program of TestAppendersAndALockedEditorLoseNoRecord")
@@ -237,4 +238,52 @@ func TestFirstPageOfALockedAppendIsNotPublishedAlone(t *testing.T) {
 	devclustertest.ExpectViolation(t, "append that a flush has split", f.checkContent("log", "old,"))
 	require.NoError(t, file.WriteBytes(ctx, []byte("a,"), 4096))
 	f.requireContent("log", "old,"+firstPart+"a,")
+}
+
+// Concurrent flushes can send the pages of an append in any order.
+func TestOvertakenPageOfAnAppendBesideALockedEditIsNoOverwrite(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("log", "old,")
+	ctx, client := t.Context(), f.connectClient(f.cluster.Info.NFSAddresses[0])
+	directory := f.lookupPath(client, f.name)
+	openLog := func() *nfsclient.File {
+		arguments := makeOpen("log", nfsv4.OPEN4_SHARE_ACCESS_WRITE)
+		arguments.Owner.Owner = []byte("logger")
+		logger, err := client.WithUser(1000).OpenFile(ctx, directory, arguments)
+		require.NoError(t, err)
+		return logger
+	}
+	require.NoError(t, openLog().WriteBytes(ctx, []byte("a,"), 4))
+	editor := f.openRemoteFile(client, "log", "editor")
+	_, err := editor.LockFile(ctx)
+	require.NoError(t, err)
+	require.NoError(t, editor.WriteBytes(ctx, []byte("OLD"), 0))
+	logger, firstPage := openLog(), "OLD,a,"+strings.Repeat("b", 4090)
+	require.NoError(t, logger.WriteBytes(ctx, []byte("c,"), 4096))
+	require.NoError(t, logger.WriteBytes(ctx, []byte(firstPage), 0))
+	require.NoError(t, editor.Close(ctx))
+	f.requireContent("log", firstPage+"c,")
+}
+
+// The fsync of a process that shares the view flushes the first page, and an appender of another view follows it.
+func TestAppendOfSeveralPagesStaysWholeBesideAnotherView(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("log", "old,")
+	ctx, client := t.Context(), f.connectClient(f.cluster.Info.NFSAddresses[0])
+	openLog := func() *nfsclient.File {
+		logger, err := client.OpenFile(ctx, f.lookupPath(client, f.name), makeOpen("log", nfsv4.OPEN4_SHARE_ACCESS_WRITE))
+		require.NoError(t, err)
+		return logger
+	}
+	first, second, firstPart := openLog(), openLog(), strings.Repeat("a", 4092)
+	require.NoError(t, first.WriteBytes(ctx, []byte(firstPart), 4))
+	require.NoError(t, second.WriteBytes(ctx, []byte("b,"), 4))
+	require.NoError(t, first.WriteBytes(ctx, []byte("a,"), 4096))
+	content, err := os.ReadFile(f.getPath("log"))
+	require.NoError(t, err)
+	require.Len(t, content, 4100)
+	if strings.Contains(string(content), firstPart+"a,") {
+		content = nil
+	}
+	devclustertest.ExpectViolation(t, "append between the pages of another", compareContent("", content, nil))
 }

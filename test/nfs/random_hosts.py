@@ -4,6 +4,8 @@ import collections, errno, fcntl, os, random, zlib
 
 MAX_PADDING_BYTES = 6000
 COUNTER_BYTES, COUNTER_COUNT = 8, 4
+PAGE_BYTES = 4096
+MAX_SPLIT_COUNT = 4
 
 
 def make_record(name, index, generator):
@@ -21,6 +23,11 @@ def parse_records(content):
     return records
 
 
+def parse_ledger(content):
+    """parse_records without the first pages of an append: see TestFirstPageOfALockedAppendIsNotPublishedAlone."""
+    return parse_records(content if len(content) % PAGE_BYTES else content[:content.rfind(b"\n") + 1])
+
+
 def read_bytes(path):
     with open(path, "rb") as file:
         return file.read()
@@ -36,12 +43,21 @@ def check_records(name, content, expected):
     assert sorted(records) == sorted(expected), (name, len(records), len(expected), set(expected) ^ set(records))
 
 
+def check_log(name, content, expected):
+    """An NFS host can interleave the pages of records: see TestAppendOfSeveralPagesStaysWholeBesideAnotherView."""
+    assert collections.Counter(content) == collections.Counter(b"".join(expected)), (name, len(content), len(expected))
+    lines = set(content.splitlines(keepends=True))
+    split_count = sum(record not in lines for record in expected)
+    # Each split also breaks the line of the record that lands in it.
+    assert split_count <= (0 if name == "log-fuse" else 2 * MAX_SPLIT_COUNT), (name, split_count, len(expected))
+
+
 def check_files(results):
     """Compares the shared files with the results of all programs."""
     check_records("ledger", read_bytes("ledger"), [record for result in results for record in result[0]])
     for log_name in {result[1] for result in results}:
         own_results, content = [result for result in results if result[1] == log_name], read_bytes(log_name)
-        check_records(log_name, content[COUNTER_BYTES:], [record for result in own_results for record in result[2]])
+        check_log(log_name, content[COUNTER_BYTES:], [record for result in own_results for record in result[2]])
         assert int(content[:COUNTER_BYTES]) == sum(result[3] for result in own_results), (log_name, content[:COUNTER_BYTES])
     content = read_bytes("counters")
     total = sum(int(content[offset:offset + COUNTER_BYTES]) for offset in range(0, len(content), COUNTER_BYTES))
@@ -85,7 +101,7 @@ class Program:
         lock(self.ledger, fcntl.LOCK_UN)
 
     def read_ledger(self):
-        records = parse_records(read_bytes("ledger"))
+        records = parse_ledger(read_bytes("ledger"))
         assert len(records) >= self.seen_count, f"the ledger has {len(records)} records after {self.seen_count}"
         assert set(records) >= set(self.synced_records), f"{set(self.synced_records) - set(records)} are lost"
         self.seen_count = len(records)
@@ -95,16 +111,18 @@ class Program:
         descriptor = os.open(self.log_name, os.O_WRONLY | os.O_CREAT | os.O_APPEND) if reopens else self.log
         os.write(descriptor, record)
         os.fsync(descriptor)
-        self.logged_records += parse_records(record)
+        self.logged_records.append(record)
         if reopens:
             os.close(descriptor)
 
     def edit_host_log(self):
         descriptor = os.open(self.log_name, os.O_RDWR)
         fcntl.flock(descriptor, fcntl.LOCK_EX)
-        increment_counter(descriptor, 0)
-        fcntl.flock(descriptor, fcntl.LOCK_UN)
-        os.close(descriptor)
+        try:
+            increment_counter(descriptor, 0)
+        finally:  # The other programs would wait until their timeout.
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+            os.close(descriptor)
         self.edit_count += 1
 
     def increment_under_range_lock(self):

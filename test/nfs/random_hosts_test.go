@@ -61,6 +61,11 @@ func (f *fixture) runRandomPrograms(seed int) {
 		f.writeFile("log-"+hostName, "00000000")
 	}
 	hosts := []*host{f.mountHost(0), f.mountHost(1)}
+	f.Cleanup(func() {
+		if f.Failed() {
+			f.Logf("hosts: %s, %s; conflict copies: %v", hosts[0].Path, hosts[1].Path, f.listConflictCopies())
+		}
+	})
 	// An unlock can publish the rewrite of another process of its user, so one user does not lock, and one not rewrite.
 	omittedSteps := []string{"rewrite_report", "append_under_lock,edit_host_log,increment_under_range_lock"}
 	var programs []*process
@@ -143,8 +148,9 @@ func checkRecord(t assert.TestingT, record string) {
 }
 
 // checkVersions fails unless each version of the report and its copies is one record, and each of the ledger consists
-// of the first records of ledger.
+// of the first records of ledger, or ends with a page: see TestFirstPageOfALockedAppendIsNotPublishedAlone.
 func (f *fixture) checkVersions(ledger string) {
+	const pageBytes = 4096
 	versionsByKey, err := f.bucket.ListVersions(f.Context())
 	require.NoError(f, err)
 	require.NotEmpty(f, versionsByKey["ledger"])
@@ -159,7 +165,8 @@ func (f *fixture) checkVersions(ledger string) {
 			if key != "ledger" {
 				checkRecord(f, string(body))
 			} else if len(body) > 0 {
-				assert.True(f, strings.HasPrefix(ledger, string(body)) && body[len(body)-1] == '\n', version.ID)
+				isWhole := body[len(body)-1] == '\n' || len(body)%pageBytes == 0
+				assert.True(f, strings.HasPrefix(ledger, string(body)) && isWhole, version.ID)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package nfs
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -157,4 +158,53 @@ func TestSyncFailsIfAHolderCannotKeepTheName(t *testing.T) {
 			require.Len(t, f.listConflictCopies(), 1)
 		})
 	}
+}
+
+// The logger has a view of its own, whose appends outdate that of the holder.
+func TestLockedEditBesideALoggerSurvivesATakeover(t *testing.T) {
+	unlockMarker := []byte{0, 0, 0, byte(nfsv4.OP_LOCKU), 0, 0, 0, byte(nfsv4.WRITE_LT), 0, 0, 0, 0}
+	const edit, unlock = `write_synced(editor, b"OLD")`, `fcntl.flock(editor, fcntl.LOCK_UN); os.stat("log")`
+	for name, finishEdit := range map[string]func(h *host){
+		"before the edit": func(h *host) {
+			h.SetTarget(h.fixture.cluster.Info.NFSAddresses[1])
+			h.runSource(edit + "; " + unlock)
+		},
+		"during the unlock": func(h *host) {
+			h.runSource(edit)
+			h.interruptRequest(unlock, unlockMarker, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			saved := strings.Repeat("old,", 50_000)
+			f.writeFile("log", saved)
+			h := f.mountHost(0)
+			h.runSource(defineOpens + `
+		editor = os.open("log", os.O_RDWR)
+		fcntl.flock(editor, fcntl.LOCK_EX)`)
+			h.startProcess().runSource(defineOpens + `
+		set_user(1000)
+		write_synced(open_log("log"), b"a,")`)
+			f.waitForObject("log", saved+"a,") // Every byte then looks changed.
+			finishEdit(h)
+			f.requireContent("log", "OLD"+saved[3:]+"a,")
+			require.Empty(t, f.listConflictCopies())
+		})
+	}
+}
+
+func TestSyncFailsIfAHolderWritesBeyondWhatAnotherViewHasTruncated(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("table", "old content")
+	ctx, client := t.Context(), f.connectClient(f.cluster.Info.NFSAddresses[0])
+	holder := f.openRemoteFile(client, "table", "")
+	_, err := holder.LockFile(ctx)
+	require.NoError(t, err)
+	truncator, err := client.OpenFile(ctx, f.lookupPath(client, f.name), makeOpen("table", nfsv4.OPEN4_SHARE_ACCESS_WRITE))
+	require.NoError(t, err)
+	size := nfsv4.Fattr4{Attrmask: []uint32{1 << nfsv4.FATTR4_SIZE}, AttrVals: []byte{0, 0, 0, 0, 0, 0, 0, 3}}
+	_, err = truncator.Call(ctx, &nfsv4.NfsArgop4_OP_SETATTR{Opsetattr: nfsv4.Setattr4args{ObjAttributes: size}})
+	require.NoError(t, err)
+	requireStatus(t, nfsv4.NFS4ERR_IO, holder.WriteBytes(ctx, []byte("new"), 20))
+	f.requireContent("table", "old")
 }

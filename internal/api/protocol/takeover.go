@@ -73,6 +73,11 @@ type StoredView struct {
 	// that the host has cached, and its bytes from ReadableOffset on. Both need cluster version 5.
 	MergesAppends  bool
 	ReadableOffset uint64
+	// These go with MergesAppends. AllowsEdits means that an edit in place can merge with later appends. MovedOffset,
+	// unless 0, is the start of the appends that the file has at another offset. HasLogger means that a writer has
+	// appended without a lock.
+	AllowsEdits, HasLogger bool
+	MovedOffset            uint64
 }
 
 // StoreViewsRequest changes the stored views of Epoch, unless a request with a greater Sequence has.

@@ -912,8 +912,8 @@ func (z *StoreViewsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoredView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBytes(o, z.Handle)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
@@ -929,6 +929,9 @@ func (z *StoredView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsGrant)
 	o = msgp.AppendBool(o, z.MergesAppends)
 	o = msgp.AppendUint64(o, z.ReadableOffset)
+	o = msgp.AppendBool(o, z.AllowsEdits)
+	o = msgp.AppendBool(o, z.HasLogger)
+	o = msgp.AppendUint64(o, z.MovedOffset)
 	return
 }
 
@@ -997,6 +1000,30 @@ func (z *StoredView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AllowsEdits, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AllowsEdits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasLogger, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLogger")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MovedOffset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MovedOffset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1011,6 +1038,6 @@ func (z *StoredView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoredView) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Handle) + z.File.Msgsize() + z.Snapshot.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.BytesPrefixSize + len(z.Handle) + z.File.Msgsize() + z.Snapshot.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }

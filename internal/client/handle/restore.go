@@ -24,7 +24,8 @@ func Restore(request *protocol.SaveRequest) *Handle {
 	}
 	h.setSize(request.Size)
 	h.kind, h.state, h.isStaged, h.isRewriting = max(h.kind, Resized), Dirty, true, request.IsRewrite
-	h.isInexact, h.isRacing, h.isUnfinished = request.HasInexactBase, request.HasInexactBase, request.Unfinished
+	h.isInexact, h.isUnfinished = request.HasInexactBase, request.Unfinished
+	h.isRacing = request.HasInexactBase && !request.Locked // The request of a racing handle is never Locked.
 	h.modifyTime, h.isTimeExplicit = request.ModifyTime, !request.AdvancesTime
 	h.deferred = deferredAttributes{mask: request.Mask, values: request.Attributes, changes: request.ExtendedChanges}
 	if request.OwnsOverwrite {

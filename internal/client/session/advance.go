@@ -254,7 +254,12 @@ func (h *openHandle) advanceTo(ctx context.Context, newer *model.Snapshot, advan
 			return err
 		}
 	}
-	differs, err := h.compareExtents(newer, append(h.ListOverlaps(newer), h.listStoredPageOverlaps(newer)...))
+	overlaps := h.ListOverlaps(newer)
+	// Appends change no byte of the base, which a restored draft does not have below its writes.
+	if base := &h.Base().Stat; h.session.config.KeepsViews && h.IsAttached() && newer.Stat.AppendBase <= base.Revision {
+		overlaps = overlaps.Clip(base.Size, newer.Stat.Size)
+	}
+	differs, err := h.compareExtents(newer, append(overlaps, h.listStoredPageOverlaps(newer)...))
 	if !differs {
 		h.changeContent(func() bool { return h.AdvanceTo(newer, advance) })
 	}

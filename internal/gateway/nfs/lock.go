@@ -337,7 +337,7 @@ func (c *compound) finishGrant(l *lockState, lock model.Lock) error {
 	case err == nil:
 		v.endLag()
 		v.resetWriters()
-		v.grantTime, v.hasWrittenUnderLock = int64(clock.Now()), false
+		v.grantTime, v.hasWrittenUnderLock, v.paddingOffset = int64(clock.Now()), false, 0
 	case len(l.listWeakerParts(lock)) == 0: // No other owner can have changed its bytes.
 		v.sizeGate.setDeadline(0)
 		return nil

@@ -97,7 +97,8 @@ func (c *openCall) reclaimOpen() (err error) {
 	if isTimeout(err) {
 		return errDelay
 	}
-	v.usage.hasLogger = v.usage.hasAppended
+	c.client.restoreEdits(v, t.storedViews[handle])
+	v.usage.hasLogger = v.usage.hasLogger || v.usage.hasAppended
 	return c.finishOpen(file, v, v.file, false)
 }
 
@@ -224,8 +225,18 @@ func (v *view) restoreLag(stored *protocol.StoredView) {
 		v.lag.isOutdated.Store(true)
 		v.lag.mergesAppends.Store(true)
 		v.lag.readableOffset.Store(stored.ReadableOffset)
-		v.lag.isTruncated = true
+		v.lag.isTruncated, v.lag.movedOffset, v.usage.hasLogger = true, stored.MovedOffset, stored.HasLogger
 	}
+}
+
+// restoreEdits follows restoreLag and the restoration of the content of v. It lets v edit that again if the file has
+// only grown. The record stored, which may be nil, can precede a truncation.
+func (c *client) restoreEdits(v *view, stored *protocol.StoredView) {
+	if stored == nil || !stored.AllowsEdits || v.file == nil {
+		return
+	}
+	newest, err := c.core.GetStat(v.file.GetFileRef())
+	v.lag.isTruncated = err != nil || newest.AppendBase > v.file.GetStat().Revision
 }
 
 // reclaimLock gives l what the lease has of lock. It requires the mutex of the openFile.

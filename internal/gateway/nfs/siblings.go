@@ -124,7 +124,7 @@ func (c *compound) saveView(v *view) error {
 	case isAppend && (d.hasLostRace || slices.ContainsFunc(siblings, (*view).isTruncating)):
 		return v.file.PublishCopy(caller, false)
 	case v.lag.isTruncated && state.HasWrites && !d.isRewrite && (!isAppend || !v.lag.mergesAppends.Load()):
-		return v.file.PublishCopy(caller, !isAppend && !isNeverSaved)
+		return v.file.PublishCopy(caller, (!isAppend || v.hasExclusiveLock()) && !isNeverSaved)
 	}
 	size, hasTruncation := v.file.GetStat().Size, d.hasTruncation
 	for _, other := range siblings {
@@ -215,7 +215,7 @@ func (c *compound) mergeAppend(v *view) error {
 		v.lag.movedOffset = cmp.Or(v.lag.movedOffset, v.draft.savedSize)
 		v.lag.isTruncated = v.lag.isTruncated || newest.AppendBase > base || v.lag.movedOffset == 0 || !v.mayHaveLogger()
 		// Nothing else shortens the description of content that is no revision. A reader keeps it while it is short.
-		if v.getMode() == writeMode && version.GetActive() >= 5 || isLongSnapshot(v.file.DescribeContent()) {
+		if v.getMode() == writeMode && version.GetActive() >= 5 || v.hasLongContent() {
 			v.lag.isTruncated = true
 			v.lag.readableOffset.Store(offset)
 			v.file.DropBytesBelow(offset)
@@ -251,7 +251,8 @@ func (c *compound) isLosingOverwrite(v *view) (bool, error) {
 // staging, whose reply has the newest revision.
 func (c *client) hasLostEdit(v *view, uid uint32) bool {
 	d, base, newest := &v.draft, v.file.GetSavedSnapshot().Stat, v.file.GetNewestStat()
-	if !d.isEdit || d.isOpenRewrite || !v.file.GetStatus().HasWrites || v.file.HasCopy() || base.Revision == 0 ||
+	isEdit := d.isEdit || v.lag.isTruncated && v.hasExclusiveLock() // A pure append is not staged.
+	if !isEdit || d.isOpenRewrite || !v.file.GetStatus().HasWrites || v.file.HasCopy() || base.Revision == 0 ||
 		newest.Revision <= base.Revision || newest.ImportRevision > base.Revision {
 		return false
 	}

@@ -52,10 +52,36 @@ func (g *sizeGate) recordResize(previousSize uint64) {
 	}
 }
 
-func (g *sizeGate) recordWrite(end uint64) {
+// recordWrite reports whether the host can have taken end, that of a WRITE, for the end of the file.
+func (g *sizeGate) recordWrite(end uint64) (mayBeAtEnd bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.cachedSize = max(g.cachedSize, end)
+	return g.isUnreported && g.cachedSize == end
+}
+
+// checkPadding precedes a WRITE to v. Linux fills the page at a holder's cached end with zeros, and can send them with
+// the next write to it. That fails if it has a zero where v has another byte. It requires the mutex of the openFile.
+func (c *compound) checkPadding(v *view, data []byte, offset uint64) error {
+	start, end, size := v.paddingOffset, offset+uint64(len(data)), v.file.GetStat().Size
+	if pageStart := start / minPageBytes * minPageBytes; offset <= pageStart && start < min(end, size) && start != 0 {
+		saved := make([]byte, min(end, size, pageStart+minPageBytes)-start)
+		_, err := v.file.PeekAt(saved, start)
+		if err != nil {
+			return err
+		}
+		for index, savedByte := range saved {
+			if savedByte != 0 && data[start-offset+uint64(index)] == 0 {
+				return errIO
+			}
+		}
+		v.paddingOffset = 0
+	}
+	isHolder := c.hasLockStateID && !v.mayHaveLogger() // For the padding of a logger, see takeFormerAppend.
+	if v.sizeGate.recordWrite(end) && isHolder && end < size && end%minPageBytes != 0 {
+		v.paddingOffset = end
+	}
+	return nil
 }
 
 // mayHaveOtherSize reports whether the host can still take the size of the view for another than size.

@@ -55,15 +55,26 @@ func (c *client) storeEnd(v *view, content model.Snapshot) error {
 		Handle: v.handle.appendFields(nil), File: v.file.GetFileRef(), Snapshot: content,
 		MergesAppends: true, ReadableOffset: v.lag.readableOffset.Load(),
 	}
+	if version.GetActive() >= 5 {
+		stored.AllowsEdits, stored.HasLogger, stored.MovedOffset = !v.lag.isTruncated, v.usage.hasLogger, v.lag.movedOffset
+	}
 	if stored.Msgsize() > maxStoredViewBytes {
+		stored.AllowsEdits = false
 		stored.ReadableOffset = content.Stat.Size / minPageBytes * minPageBytes
 		stored.Snapshot.Extents = content.Extents.Clip(stored.ReadableOffset, content.Stat.Size)
 	}
 	return c.storeRecord(v, stored, func(viewRecord) bool { return false })
 }
 
-// isLongSnapshot reports whether content is too costly to stage and to store for each append.
-func isLongSnapshot(content model.Snapshot) bool { return content.Msgsize() > maxStoredViewBytes/4 }
+// hasLongContent reports whether that of v is too costly to stage and to store for each append. A lock holder that can
+// still edit it needs all of it.
+func (v *view) hasLongContent() bool {
+	content, maxBytes := v.file.DescribeContent(), maxStoredViewBytes/4
+	if v.hasLock() && !v.lag.isTruncated {
+		maxBytes = maxStoredViewBytes
+	}
+	return content.Msgsize() > maxBytes
+}
 
 // storeRecord replaces the record of v by stored, unless isSufficient accepts that.
 func (c *client) storeRecord(v *view, stored *protocol.StoredView, isSufficient func(previous viewRecord) bool) error {

@@ -233,6 +233,7 @@ func (c *compound) publishRemains(t *takeover, remains session.Remains) error {
 		}
 	}
 	v.restoreDraft(restored, &remains)
+	c.client.restoreEdits(v, t.storedViews[v.handle])
 	defer c.client.unlockFile(c.client.lockFile(v.handle.inode))
 	return c.publishView(v)
 }

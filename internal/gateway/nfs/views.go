@@ -74,6 +74,8 @@ type view struct {
 	// grantTime, on clock.Now, is that of the last grant of a lock, after which the host drops its pages.
 	grantTime           int64
 	hasWrittenUnderLock bool
+	// paddingOffset, unless 0, is where the host has since filled a page with zeros instead of the saved bytes.
+	paddingOffset uint64
 }
 
 // usage is what the requests have shown of the writers of a view. The mutex of the openFile guards it.

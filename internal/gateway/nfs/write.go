@@ -114,7 +114,7 @@ func (v *view) getAuthorMode() (mode openMode) {
 
 // recordRewrite follows a truncation of v to 0 that its open has asked for.
 func (c *client) recordRewrite(v *view, writer *user) {
-	v.draft, v.formerEnd = draft{}, nil
+	v.draft, v.formerEnd, v.paddingOffset = draft{}, nil, 0
 	c.beginChange(v, writer)
 	v.draft.isEdit, v.draft.isRewrite, v.draft.isOpenRewrite, v.draft.hasTruncation = true, true, true, true
 	// The truncation of an empty file leaves the handle of the core clean.
@@ -241,8 +241,10 @@ func (c *compound) writeFile(arguments *nfsv4.Write4args) error {
 	verifier, stability := c.client.getWriteVerifier(), nfsv4.UNSTABLE4
 	err := c.changeContent(arguments.Stateid, func(v *view, open *openState) error {
 		c.hasWrite = true
-		v.sizeGate.recordWrite(arguments.Offset + uint64(len(arguments.Data)))
-		err := c.writeView(v, open, arguments.Data, arguments.Offset)
+		err := c.checkPadding(v, arguments.Data, arguments.Offset)
+		if err == nil {
+			err = c.writeView(v, open, arguments.Data, arguments.Offset)
+		}
 		if err != nil || arguments.Stable == nfsv4.UNSTABLE4 {
 			return err
 		}
@@ -306,15 +308,23 @@ func (c *compound) writeView(v *view, open *openState, data []byte, offset uint6
 // trimSavedBytes removes the start of a write that equals the saved end of v. A client sends the start of the last page
 // with an append, and repeats whole appends whose commit it has missed.
 func (v *view) trimSavedBytes(data []byte, offset uint64) ([]byte, uint64) {
-	savedSize, end := v.draft.savedSize, offset+uint64(len(data))
-	if !v.file.GetStatus().IsDirty || v.draft.sequence == 0 {
-		savedSize = v.file.GetStat().Size
-	} else if v.draft.isEdit {
-		if !v.mayHaveLogger() {
+	switch {
+	case !v.file.GetStatus().IsDirty || v.draft.sequence == 0:
+		return v.trimBytesBelow(v.file.GetStat().Size, data, offset)
+	case v.draft.isEdit && !v.mayHaveLogger():
+		return data, offset
+	case v.draft.isEdit: // If a later page has overtaken this one, only the saved size precedes the append.
+		data, offset = v.trimBytesBelow(v.file.GetStat().Size, data, offset)
+		if len(data) == 0 || offset+uint64(len(data)) <= v.draft.savedSize {
 			return data, offset
 		}
-		savedSize = v.file.GetStat().Size
 	}
+	return v.trimBytesBelow(v.draft.savedSize, data, offset)
+}
+
+// trimBytesBelow removes the part of a write below savedSize if v already has those bytes.
+func (v *view) trimBytesBelow(savedSize uint64, data []byte, offset uint64) ([]byte, uint64) {
+	end := offset + uint64(len(data))
 	mayBeRepeated := v.usage.isReclaimed || v.isLog() || v.lag.mergesAppends.Load()
 	if offset >= savedSize || !mayBeRepeated && (end <= savedSize || savedSize-offset >= maxPageBytes) {
 		return data, offset
@@ -396,6 +406,9 @@ func (c *compound) resizeView(v *view, open *openState, size uint64, isOpening b
 func (c *compound) setSize(v *view, size uint64) error {
 	c.client.beginChange(v, &c.user)
 	v.formerEnd = nil
+	if size <= v.paddingOffset {
+		v.paddingOffset = 0
+	}
 	v.draft.isEdit, v.draft.hasTruncation = true, v.draft.hasTruncation || size < v.draft.savedSize
 	return v.file.SetSize(c.user.getCaller(), size)
 }
