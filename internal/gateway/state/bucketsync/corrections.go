@@ -117,14 +117,13 @@ func (c *corrector) advanceCorrection(pending *PendingCorrection) (isFinished bo
 	correction := &pending.Correction
 	var entries []*namespace.Entry
 	var olderDirectories []model.InodeID
-	isRestriction := c.txn.ClusterVersion >= 5 && correction.Current.IsExposedBy(correction.Previous)
 	visitEntry := func(location model.Location, value []byte) bool {
 		stat := namespace.DecodeEntryHeader(value).Stat
 		switch {
 		case stat.PermissionSource != model.PermissionsInherited:
 		case stat.ChangeTime >= correction.WriteTime:
 			entries = append(entries, namespace.DecodeEntry(location, value))
-		case isRestriction && stat.Kind == model.KindDirectory:
+		case c.restrictsKeysBelow(correction, &stat):
 			olderDirectories = append(olderDirectories, stat.Inode)
 		}
 		pending.Cursor = location.Name
@@ -136,7 +135,7 @@ func (c *corrector) advanceCorrection(pending *PendingCorrection) (isFinished bo
 	for _, entry := range entries {
 		if c.correctEntry(correction, entry) {
 			c.forwardCorrection(*correction, entry.Stat.Inode, false)
-		} else if isRestriction && entry.IsDirectory() && entry.Sync.Host == "" {
+		} else if c.restrictsKeysBelow(correction, &entry.Stat) && entry.Sync.Host == "" {
 			c.forwardCorrection(*correction, entry.Stat.Inode, true)
 		}
 	}
@@ -144,6 +143,14 @@ func (c *corrector) advanceCorrection(pending *PendingCorrection) (isFinished bo
 		c.forwardCorrection(*correction, directory, true)
 	}
 	return isFinished
+}
+
+// restrictsKeysBelow reports whether correction must enter an inheriting subdirectory that it leaves unchanged. One
+// that the marker would expose keeps its permissions, and passes them on.
+func (c *corrector) restrictsKeysBelow(correction *namespace.Correction, stat *model.Stat) bool {
+	return c.txn.ClusterVersion >= 5 && stat.Kind == model.KindDirectory &&
+		correction.Current.IsExposedBy(correction.Previous) &&
+		!stat.Attributes.IsExposedBy(correction.Current.GetInheritedPermissions(model.KindDirectory))
 }
 
 func (c *corrector) correctEntry(correction *namespace.Correction, entry *namespace.Entry) (isChangedDirectory bool) {

@@ -14,23 +14,24 @@ import (
 	"duplexfs.dev/duplexfs/internal/gateway/state/namespace"
 )
 
-// inheritingTree is the directory d, with a marker of mode 0755, and the chain of prefixes below it.
+// inheritingTree is the directory d, with a marker of mode, and the chain of prefixes below it.
 type inheritingTree struct {
 	*host
+	mode        uint32
 	prefixes    []string
 	directories []model.InodeID
 }
 
-func newInheritingTree(t *testing.T, depth int) *inheritingTree {
+func newInheritingTree(t *testing.T, depth int, mode uint32) *inheritingTree {
 	h := newSimulation(t).addHost("h1")
 	h.Time = int64(time.Hour)
-	tree := &inheritingTree{h, []string{"d/"}, []model.InodeID{h.createDirectory(root, "d")}}
-	tree.importMarker(0o755, h.Time)
+	tree := &inheritingTree{h, mode, []string{"d/"}, []model.InodeID{h.createDirectory(root, "d")}}
+	tree.importMarker(model.Attributes{Mode: mode}, h.Time)
 	for index := range depth {
 		parent, prefix := tree.directories[index], tree.prefixes[index]+"s/"
 		list := mustCall(h.simulation, bucketsync.AddSubdirectories.Operation, parent.Home(), &bucketsync.SubdirectoryBatch{
 			Subdirectories: []bucketsync.Subdirectory{{Parent: parent, Prefix: prefix}},
-			Attributes:     model.Attributes{Mode: 0o755},
+			Attributes:     model.Attributes{Mode: mode},
 		})
 		h.DeliverAll()
 		tree.prefixes, tree.directories = append(tree.prefixes, prefix), append(tree.directories, list.Directories[0])
@@ -39,10 +40,10 @@ func newInheritingTree(t *testing.T, depth int) *inheritingTree {
 }
 
 // importMarker leaves the messages of the correction undelivered.
-func (tree *inheritingTree) importMarker(mode uint32, writeTime int64) {
+func (tree *inheritingTree) importMarker(permissions model.Attributes, writeTime int64) {
 	marker := &namespace.Metadata{
 		File:       model.FileRef{Location: locate(root, "d"), Inode: tree.directories[0]},
-		Attributes: model.Attributes{Mode: mode}, WriteTime: writeTime, VisibleTime: writeTime,
+		Attributes: permissions, WriteTime: writeTime, VisibleTime: writeTime,
 	}
 	tree.Update(root.Home()+1, func(txn *statemachine.Txn) { namespace.MarkerImported.Send(txn, root.Home(), marker) })
 }
@@ -51,7 +52,7 @@ func (tree *inheritingTree) importFile(depth int, name string) {
 	directory := tree.directories[depth]
 	request := &keytable.Import{
 		Directory: directory, Kind: model.KindFile, Version: keytable.Version{ID: "v1", Size: 1},
-		Attributes: model.Attributes{Mode: 0o644}, Missing: protocol.SetPermissions,
+		Attributes: model.Attributes{Mode: tree.mode & 0o666}, Missing: protocol.SetPermissions,
 	}
 	mustCall(tree.simulation, keytable.Apply.Operation, directory.Home(), &keytable.TransitionBatch{
 		Transitions: []keytable.Transition{{Key: tree.prefixes[depth] + name, Import: request}},
@@ -75,15 +76,15 @@ func (tree *inheritingTree) finishCorrections(now int64, clockOffsets map[statem
 	}
 }
 
-func (tree *inheritingTree) getMode(depth int, name string) uint32 {
+func (tree *inheritingTree) getPermissions(depth int, name string) model.Attributes {
 	directory := tree.directories[depth]
-	return namespace.LoadEntry(tree.States[directory.Home()], locate(directory, name)).Stat.Attributes.Mode
+	return namespace.LoadEntry(tree.States[directory.Home()], locate(directory, name)).Stat.Attributes.GetPermissions()
 }
 
 func TestLateMarkerRestrictsLaterUploadsAtEachDepthAndOnEachClock(t *testing.T) {
 	const depth = 3
 	for _, offset := range []time.Duration{0, -5 * time.Second, 20 * time.Second} {
-		tree := newInheritingTree(t, depth)
+		tree := newInheritingTree(t, depth, 0o755)
 		home := tree.directories[depth].Home()
 		require.NotEqual(t, tree.directories[0].Home(), home)
 		tree.importFile(depth, "older")
@@ -93,9 +94,22 @@ func TestLateMarkerRestrictsLaterUploadsAtEachDepthAndOnEachClock(t *testing.T) 
 		tree.importFile(depth, "later")
 		tree.DeliverAll()
 		tree.Time = writeTime + int64(5*time.Second)
-		tree.importMarker(0o700, writeTime)
+		tree.importMarker(model.Attributes{Mode: 0o700}, writeTime)
 		tree.finishCorrections(tree.Time, map[statemachine.ShardID]time.Duration{home: offset})
-		require.Equal(t, uint32(0o600), tree.getMode(depth, "later"), "clock offset %v", offset)
-		require.Equal(t, uint32(0o644), tree.getMode(depth, "older"), "clock offset %v", offset)
+		require.Equal(t, uint32(0o600), tree.getPermissions(depth, "later").Mode, "clock offset %v", offset)
+		require.Equal(t, uint32(0o644), tree.getPermissions(depth, "older").Mode, "clock offset %v", offset)
 	}
+}
+
+func TestLateMarkerWithAnotherOwnerLeavesOlderPrivateSubdirectories(t *testing.T) {
+	const depth = 3
+	tree := newInheritingTree(t, depth, 0o700)
+	writeTime := tree.Time + int64(time.Minute)
+	tree.Time = writeTime + int64(2*time.Second)
+	tree.importFile(depth, "later")
+	tree.DeliverAll()
+	tree.importMarker(model.Attributes{UID: 1001, Mode: 0o700}, writeTime)
+	tree.finishCorrections(tree.Time, nil)
+	require.Equal(t, model.Attributes{Mode: 0o700}, tree.getPermissions(depth-1, "s"))
+	require.Equal(t, model.Attributes{Mode: 0o600}, tree.getPermissions(depth, "later"))
 }
