@@ -68,10 +68,13 @@ An append goes to the end of the newest revision, as the contract prescribes, al
 |---|---|
 | A truncation that has followed saves is published before its process or a descendant opens the file for an edit, or changes it through another descriptor. This replaces the rule for `truncate` by name. | The offsets are those of a local disk, and the old bytes do not return. |
 | Otherwise the save of a change that can remove displaced bytes leaves a retained copy. The process's pending appends are saved first. | No byte vanishes. |
+| In cluster version 5, a gateway also makes that copy for a save that beats a bare resize. | It had made none there, also for other unproven bytes. |
 | A handle that follows a save forgets the truncations that preceded those bytes. | An earlier `O_TRUNC` no longer removes them at the next save. |
 
 - **Rejected:** to publish the truncation with the first append. A killed `exec 3> f; echo a >> f` would then lose the previous revision, and `program > log` would end its rewrite early.
 - **Wrong guesses:** no retained copy seemed necessary once the truncation was published. With two resized descriptors, 4 programs then lost bytes that had been in a conflict copy before.
   To publish another handle's truncation for a handle that had followed the same saves made needless conflict copies.
+- **Open:** a save can lose a race, or a truncation can give way to written bytes, as the contract prescribes. The file then has other offsets than on a local disk, and no unsaved size shows that.
+  A later truncation removes the bytes that it names, without a copy (`TestKnownBugTruncationAfterALostRewriteRemovesAppendedBytes`). Only a copy at every truncation could keep those.
 - **Cost:** one more save, and one retained copy that is often needless, in such a sequence. That save ends the rewrite, so a later lost race of that descriptor gives `EIO` beside its conflict copy.
 - **Tests:** `TestLaterChangesUseTheOffsetsOfATruncationThatAppendsHaveFollowed`, `TestChangeThatCanRemoveDisplacedAppendsLeavesARetainedCopy` and `TestEarlierTruncationRemovesNoBytesThatItsHandleHasFollowed`. All failed before.

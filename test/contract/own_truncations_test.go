@@ -146,6 +146,16 @@ write_file(local + "overwritten", b"new", os.O_APPEND)
 write_file(local + "overwritten", b"123", 0)
 os.close(extender)
 
+write_file(local + "extended meanwhile", b"")
+extender = os.open(local + "extended meanwhile", os.O_WRONLY)
+os.ftruncate(extender, 4)
+write_file(local + "extended meanwhile", b"new", os.O_APPEND)
+editor = os.open(local + "extended meanwhile", os.O_WRONLY)
+os.write(editor, b"123")
+os.fsync(extender)
+os.close(editor)
+os.close(extender)
+
 write_file(local + "unsaved", b"old")
 appender = os.open(local + "unsaved", os.O_WRONLY | os.O_APPEND)
 os.ftruncate(appender, 4)
@@ -156,6 +166,7 @@ os.close(appender)
 os.close(truncator)`)
 	f.RequireRetainedCopies(e2e.RetainedCopies{
 		"truncated": {"oldnew"}, "overwritten": {"new"}, "unsaved": {"\x00\x00\x00\x00new"},
+		"extended meanwhile": {"new\x00"},
 	})
 }
 

@@ -134,6 +134,16 @@ os.write(logger, b"new")
 os.close(logger)
 require_equal([read_file(remote + "claim"), list_names()], [b"new", ["claim"]])`,
 
+	"TruncatorPublishesWhileItKeepsAnotherOpen": `
+write_file(path, b"old")
+logger = os.open(path, os.O_WRONLY | os.O_APPEND)
+os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))
+wait_until(lambda: read_file(remote + "claim") == b"")
+inherited = os.open(path, os.O_WRONLY)
+join_processes([start_process(os.ftruncate, inherited, 1)])
+os.close(inherited)
+wait_until(lambda: read_file(remote + "claim") == b"\0")`,
+
 	"RewriteOnAnotherHostTearsNoUnlockedRead": `
 write_file(path, b"A" * 300_000)
 reader = os.open(path, os.O_RDONLY)

@@ -118,3 +118,34 @@ os.close(other)`)
 	require.NoError(t, truncator.FinishScript())
 	f.WaitForTree(e2e.Tree{"table": "XXbb"})
 }
+
+func TestLockHolderDoesNotOverwriteAnAppendThatItsSaveHasMerged(t *testing.T) {
+	for name, change := range map[string]string{
+		"write":      `os.pwrite(editor, b"CC", 4)`,
+		"truncation": "os.ftruncate(editor, 0)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			e2e.UseSharedCluster(t).RunPython(editFirstRecord + `
+os.pread(editor, 9, 0)
+write_file(remote + "table", b"cc", os.O_APPEND)
+os.fsync(editor)
+` + change + `
+os.pwrite(editor, b"XX", 0)
+require_eio(lambda: os.fsync(editor))
+require_equal(read_file(remote + "table"), b"AAbbcc")`)
+		})
+	}
+}
+
+func TestLockedRecordDoesNotOverwriteAnotherHoldersZeros(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.HoldExports("table") // An export joins the zeros with the other bytes.
+	f.RunPython(editFirstRecord + `
+os.pwrite(editor, b"CC", 4)
+other = os.open(remote + "table", os.O_RDWR)
+fcntl.lockf(other, fcntl.LOCK_EX, 2, 4)
+os.pwrite(other, bytes(2), 4)
+os.close(other)
+require_eio(lambda: os.fsync(editor))
+require_equal(read_file(remote + "table"), b"aabb\0\0")`)
+}

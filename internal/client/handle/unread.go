@@ -84,6 +84,9 @@ func (h *Handle) recordReplacedRange(start, end uint64) {
 // MarkUnprovenChange makes the revision that the next save of h replaces a retained copy, unless h is under a lock.
 func (h *Handle) MarkUnprovenChange() { h.replacesUnproven = true }
 
+// MarkUnreadAppends records that a merge has given h the bytes from start on, which were appended without a lock.
+func (h *Handle) MarkUnreadAppends(start uint64) { h.unread.add(start, h.base.Stat.Size) }
+
 // ForgetSupersededWrites records that the program of h has itself given up the writes that an advance has dropped.
 func (h *Handle) ForgetSupersededWrites() {
 	if h.unread.isSuperseded {

@@ -297,15 +297,23 @@ func (f *File) close() {
 	})
 }
 
-// isResizeEndedBy reports whether the only change of the shared handle h is a resize by the opener of closed, and no
-// actor behind it still has the file open for writing. An idle open of another process must not delay its publication.
+// isResizeEndedBy reports whether the only change of the shared handle h is a resize, and closed was the last File
+// through which that was made. Another, idle open must not delay its publication.
 func (h *openHandle) isResizeEndedBy(closed *File) bool {
 	if !h.session.config.SharesOpens || !h.hasChanges() || !h.IsBare() || h.IsNeverSaved() {
 		return false
 	}
-	resizers := slices.Concat(h.listAuthors(), h.authors.truncators)
-	return slices.Contains(resizers, closed.getOwnOpener()) && !slices.ContainsFunc(resizers, h.isOpenForWritingBy)
+	return closed.hasResized() && !slices.ContainsFunc(h.files, (*File).hasResized)
 }
+
+// recordResize follows a resize through f.
+func (f *File) recordResize() {
+	if f.handle.hasChanges() {
+		f.resizeGeneration = f.handle.saving.generation + 1
+	}
+}
+
+func (f *File) hasResized() bool { return f.resizeGeneration == f.handle.saving.generation+1 }
 
 // saveResize publishes h unless an actor has written meanwhile. After a refusal, the last close tries again.
 func (h *openHandle) saveResize(ctx context.Context) error {

@@ -23,6 +23,8 @@ type File struct {
 	openTime time.Duration
 	// isWritable is also set for a read-only open that has created the file, and so must save it.
 	isWritable bool
+	// resizeGeneration is one more than the saveState.generation of the last resize through this open, or 0.
+	resizeGeneration uint64
 	// siblingFailure is the error of a closed handle that has lost its changes. The next Sync reports it.
 	siblingFailure error
 }

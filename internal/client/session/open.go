@@ -183,6 +183,7 @@ func (f *File) finishOpen(ctx context.Context, caller Caller, options *OpenOptio
 		s.recordInheritedReads(caller.Actor, h.inode)
 	}
 	if options.Truncate {
+		defer f.recordResize()
 		return h.truncateAtOpen(ctx, caller)
 	}
 	if options.Write && !options.Append {

@@ -163,10 +163,15 @@ func (h *openHandle) rebaseLockedWrites(ctx context.Context, request *protocol.S
 	// A gateway records no ranges for the appends that were made without a lock. They race with another extension.
 	isInPlace := request.Size == request.BaseSize || h.session.config.KeepsViews
 	isExtended := isInPlace && newer.Stat.AppendBase <= request.Base
-	if newer.Stat.UnmergeableRevision > request.Base && !isExtended || h.advanceTo(ctx, newer, advance) != nil {
+	hasUnlockedSave := newer.Stat.UnmergeableRevision > request.Base
+	if hasUnlockedSave && !isExtended || h.advanceTo(ctx, newer, advance) != nil {
 		return false
 	}
-	return h.Base().Stat.Revision > request.Base
+	hasAdvanced := h.Base().Stat.Revision > request.Base
+	if hasAdvanced && hasUnlockedSave && !h.session.config.KeepsViews { // A view moves its writes behind appends itself.
+		h.MarkUnreadAppends(request.BaseSize)
+	}
+	return hasAdvanced
 }
 
 // compactForNewLinks shortens a draft whose file has gained names since its writes, and reports whether it did.

@@ -145,6 +145,7 @@ func (f *File) SetSize(caller Caller, size uint64) error {
 	return h.change(caller, span{offset: size}, func() error {
 		h.checkUnreadBytes(size, math.MaxUint64)
 		h.resize(h.getActor(caller), size, h.Resize)
+		f.recordResize()
 		if h.State() == handle.Clean && h.isUnderLock() {
 			h.ForgetTruncation()
 		}
@@ -197,6 +198,7 @@ func (f *File) ExtendTo(caller Caller, size uint64) error {
 		}
 		if size > h.Size() {
 			h.resize(0, size, h.Resize)
+			f.recordResize()
 		}
 		return nil
 	})

@@ -82,7 +82,10 @@ func saveFile(txn *statemachine.Txn, command *SaveCommand) (*Result, error) {
 		}
 	}
 	mayLoseToFileSave := entry != nil && !request.Unfinished && !entry.Stat.HasImportedBytesAfter(request.Base)
-	if outcome == protocol.OutcomeApplied || outcome == protocol.OutcomeMerged {
+	// A save that beats a truncation also replaces the unproven bytes that this has kept.
+	replacesUnproven := txn.ClusterVersion >= 5 && request.LastRead.IsUnproven && !request.Unfinished &&
+		outcome == protocol.OutcomeConflict && entry != nil && entry.isOnlyTruncatedSince(request.Base)
+	if outcome == protocol.OutcomeApplied || outcome == protocol.OutcomeMerged || replacesUnproven {
 		if txn.ClusterVersion < 4 {
 			replaySaveRace(txn, file.directory, entry, request)
 		} else {
