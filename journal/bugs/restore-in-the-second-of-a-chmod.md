@@ -16,6 +16,6 @@ seed depends on timing, so only the directed test confirms the mechanism.
 implicit directory. An upload within 2 s of a `chown` or a restricting `chmod` of its directory makes the first `restore` exit with 1.
 
 **Open:** a directory whose marker states no permissions and has been moved is restored with those of its new parent, without
-a report (1 of 60 trees). The move copies such a marker as it is. No fix was tried.
+a report (1 of 60 trees). The move copies such a marker as it is. No fix was tried, and an expected failure shows it.
 
 **Tests:** `restore/unordered_test.go`.

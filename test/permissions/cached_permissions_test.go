@@ -175,3 +175,28 @@ for index, call in enumerate((lambda: os.getxattr(descriptor, "user.note"),
     os.setxattr(f"{remote}{index}", "user.note", b"secret")
     require_equal((index, call_as_user(call), read_file(f"{remote}{index}")), (index, errno.EACCES, b"content"))`)
 }
+
+func TestFormerOwnerCannotChangeItsUnsavedNewFile(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	e2e.UseSharedCluster(t).RunPython(userPrelude + `
+os.chmod(local, 0o777)
+def change_after_a_remote_chown():
+    descriptor = os.open("file", os.O_CREAT | os.O_WRONLY, 0o600)
+    os.write(descriptor, b"content")
+    os.write(created_write, b"x")
+    os.read(changed_read, 1)
+    try:
+        os.fchmod(descriptor, 0o666)
+    finally:
+        os.close(descriptor)
+created_read, created_write = os.pipe()
+changed_read, changed_write = os.pipe()
+if os.fork() == 0:
+    os.read(created_read, 1)
+    os.chown(remote + "file", 0, 0)
+    os.write(changed_write, b"x")
+    os._exit(0)
+require_equal(call_as_user(change_after_a_remote_chown), errno.EPERM)
+os.wait()
+require_equal((os.stat(remote + "file").st_uid, os.stat(remote + "file").st_mode & 0o777), (0, 0o600))`)
+}

@@ -113,7 +113,6 @@ func startStuckMove(f *e2e.Fixture, t *testing.T, source string) {
 	f.RunTool("sync", f.Directory+"/"+source)
 	denyWrites(f, t, "vault/moved/doc")
 	f.Hosts[0].RunScript("mv " + source + " vault/moved")
-	f.WaitForObject("vault/moved/", "")
 }
 
 func readRootMode(f *e2e.Fixture) string {

@@ -81,3 +81,52 @@ func TestKnownBugRetainedCopyOfARemovedDirectoryPassesToRoot(t *testing.T) {
 	owner := retained.HeadObject(keysByPath["open/doc"][0]).Metadata["file-owner"]
 	devclustertest.ExpectViolation(t, "copy of a removed directory", e2e.CompareContent("1001", []byte(owner)))
 }
+
+func expectOwner(f *e2e.Fixture, bug, path, expected string) {
+	owner := f.Hosts[0].RunScript("stat -c %u " + path)
+	devclustertest.ExpectViolation(f.T, bug, e2e.CompareContent(expected, []byte(owner)))
+}
+
+func TestKnownBugFirstMarkerOfAClientTakesReadUploadsInANewCluster(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartSmallCluster(t)
+	f.ImportObject("data/doc", "public")
+	waitForLaterStoreTime(f, "data/doc")
+	f.PutObjectWithUserMetadata("data/", "", map[string]string{"file-permissions": "0040755", "file-owner": "1001"})
+	f.RunTool("sync", f.Directory)
+	f.RequirePermissions(map[string]string{"data/doc": "0:0 644"})
+	f.StartSuccessorCluster()
+	expectOwner(f, "first marker of a client", "data/doc", "0")
+}
+
+func TestKnownBugChmodThatChangesNothingIsUnknownToANewCluster(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 755 inbox")
+	f.ImportObject("inbox/case/old", "public")
+	waitForLaterStoreTime(f, "inbox/case/old")
+	f.Hosts[0].RunScript("chown 1001 inbox; chmod 755 inbox/case")
+	f.RunTool("sync", f.Directory)
+	f.ImportObject("inbox/case/new", "public")
+	f.RequirePermissions(map[string]string{"inbox/case/new": "0:0 644"})
+	f.StartSuccessorCluster()
+	expectOwner(f, "chmod that changes nothing", "inbox/case/new", "0")
+}
+
+// See journal/bugs/copies-and-postponed-changes-that-stay-open.md.
+func TestKnownBugChmodBeforeTheExportOfARetainedCopyLeavesItsBits(t *testing.T) {
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 755 data")
+	f.ImportObject("data/doc", "upload")
+	f.ApplyToGateways(control.Rule{
+		Action: control.Deny, Operations: e2e.WriteOperations, KeyPrefix: keymap.RetainedPrefix,
+	})
+	f.Hosts[0].RunScript("chmod 700 data; printf saved > data/doc; rm data/doc; chmod 755 data")
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForRetainedCopies(e2e.RetainedCopies{"data/doc": {"upload"}})
+	keysByPath, err := f.ListRetainedKeys()
+	require.NoError(t, err)
+	retained := &e2e.Fixture{T: t, Bucket: f.OpenRetainedBucket()}
+	mode := retained.HeadObject(keysByPath["data/doc"][0]).Metadata["file-permissions"]
+	devclustertest.ExpectViolation(t, "chmod before the export of a copy", e2e.CompareContent("0100600", []byte(mode)))
+}

@@ -316,7 +316,8 @@ func (w *Watcher) CheckHealth() error {
 	case w.lastFailure != nil && !bucket.IsTransient(w.lastFailure) && !w.config.Bucket.IsOwner():
 		return fmt.Errorf("the gateway must read and write %q at the root of the bucket: %w", RecordKey, w.lastFailure)
 	case ownership.State == bucket.OwnershipContested:
-		return fmt.Errorf("this gateway waits %v for proof that no copy of its cluster serves the prefix", challengeTimeout)
+		return fmt.Errorf("this gateway lacks proof that no copy of its cluster serves the prefix; that takes %v once "+
+			"most gateways run and reach each other, so start those that are down", challengeTimeout)
 	case ownership.State == bucket.OwnershipUnknown:
 		return fmt.Errorf("the ownership record %q has not been checked yet", RecordKey)
 	}

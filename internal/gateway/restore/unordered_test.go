@@ -8,6 +8,8 @@ import (
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/admintest"
+	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
+	"duplexfs.dev/duplexfs/internal/testing/e2e"
 	"duplexfs.dev/duplexfs/internal/testing/verify/s3client"
 )
 
@@ -73,4 +75,22 @@ func TestRestoreDatesAnImplicitDirectoryByItsOldestKeySinceItWasLastEmpty(t *tes
 	f.MarkTime()
 	_, _ = f.RunCommand("restore", "/", "--at", moment) // It also names what it has only estimated.
 	f.RequirePermissions(expected)
+}
+
+func TestKnownBugRestoreGivesAMovedDirectoryWithAPlainMarkerItsParentsMode(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+	f.RunScript(0, "mkdir -m 700 private")
+	f.PutObject("case/", "")
+	f.PutObject("case/scan", "uploaded")
+	f.MarkTime()
+	f.RunScript(0, "stat case/scan; mv case private/")
+	moment := f.MarkTime()
+	f.RequirePermissions(map[string]string{"private/case": "0 755"})
+	f.RunScript(0, "chmod 711 private/case")
+	_, err := f.RunCommand("restore", "private", "--at", moment)
+	var violation error
+	if err == nil { // A report would be permitted.
+		violation = e2e.CompareContent("755", []byte(f.RunScript(0, "stat -c %a private/case")))
+	}
+	devclustertest.ExpectViolation(t, "moved directory with a plain marker", violation)
 }

@@ -32,14 +32,29 @@ type moveSearch struct {
 // maxExaminedMoveCount counts as having such a move.
 func (e *Engine) CheckMovesFrom(ctx context.Context, prefix string) error {
 	search := &moveSearch{Engine: e, prefix: prefix}
-	return e.runConcurrently(ctx, e.Caller.ShardCount(), resolveConcurrency, func(ctx context.Context, index int) error {
-		shard := statemachine.ShardID(index + 1)
-		err := search.checkWalks(ctx, shard)
+	// A move is a message before it has a walk, and again before it has marks. The first two steps spare the flushes
+	// while a move is stuck.
+	for _, step := range []func(context.Context, statemachine.ShardID) error{
+		search.checkWalks, search.checkMarks, search.flushOutboxes, search.checkWalks, search.flushOutboxes,
+		search.checkMarks,
+	} {
+		err := e.runConcurrently(ctx, e.Caller.ShardCount(), resolveConcurrency, func(ctx context.Context, index int) error {
+			return step(ctx, statemachine.ShardID(index+1))
+		})
 		if err != nil {
 			return err
 		}
-		return search.checkMarks(ctx, shard)
-	})
+	}
+	return nil
+}
+
+func (s *moveSearch) flushOutboxes(ctx context.Context, source statemachine.ShardID) (err error) {
+	for target := statemachine.ShardID(1); err == nil && int(target) <= s.Caller.ShardCount(); target++ {
+		if target != source {
+			err = statemachine.FlushOutbox(ctx, s.Caller, source, target)
+		}
+	}
+	return err
 }
 
 func (s *moveSearch) checkWalks(ctx context.Context, shard statemachine.ShardID) error {
