@@ -211,6 +211,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Copies of a cluster's disks served beside the originals](bugs/copied-disks-served-beside-the-originals.md)
 - [A client's copy of the export id passed for the gateway's write](bugs/copied-export-id.md)
 - [Copies and winners of races had the wrong permissions](bugs/copies-and-winners-with-wrong-permissions.md)
+- [A copy of a disk displaces an original that does not reach the bucket (open)](bugs/copy-displaces-an-isolated-original.md)
 - [A renamed directory received another user's private object](bugs/copy-from-former-directory.md)
 - [`conflicts resolve --keep copy` replaced an unrelated file in the root](bugs/copy-from-lost-directory.md)
 - [A copy from the version null mixed two writes](bugs/copy-from-null-version.md)
@@ -513,14 +514,17 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [`recover` exited with 0 after it had named losses](bugs/recovery-exit-status.md)
 - [`recover` exported an erased document again](bugs/recovery-exported-an-erased-document.md)
 - [`recover` destroyed objects that the bucket had](bugs/recovery-exports.md)
+- [A recovery could not remove a gateway that the survivor never knew](bugs/recovery-kept-an-unknown-gateway.md)
 - [`recover` discarded drafts, and changes that waited in outboxes](bugs/recovery-of-drafts-and-outboxes.md)
 - [`recover` dropped a directory that had just been emptied](bugs/recovery-of-emptied-directory.md)
 - [`recover` opened an imported file that had been renamed away and back](bugs/recovery-of-file-renamed-back.md)
 - [A recovery made private files world-readable](bugs/recovery-of-permissions.md)
+- [A recovery's report omitted the audited changes of the root directory](bugs/recovery-omitted-audited-root-changes.md)
 - [`recover` made a PUT over a private file readable](bugs/recovery-opened-replacing-put.md)
 - [`recover` dropped the losers of pending races](bugs/recovery-races.md)
 - [`recover` brought deleted files back](bugs/recovery-repeats-exports.md)
 - [`recover` omitted losses from its report](bugs/recovery-report.md)
+- [An interrupted recovery reported conflict copies that it had deleted](bugs/recovery-reported-deleted-backups.md)
 - [`recover` split a directory rename after lost pages, and named nothing](bugs/recovery-split-a-rename.md)
 - [`recover` suggested that a slow gateway was lost](bugs/recovery-took-a-slow-handshake-for-a-loss.md)
 - [One marker made `recover` run without end on SeaweedFS](bugs/recovery-with-refused-condition.md)
@@ -682,6 +686,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A timeout or an unknown caller gave the size or content from before a lock](bugs/timeout-became-an-old-answer.md)
 - [The append timer advanced another handle during its read](bugs/timer-save-and-relatives.md)
 - [A join token outlived its creator](bugs/token-of-revoked-creator.md)
+- [At a second site, the tokens of a revoked administrator stayed valid](bugs/tokens-of-an-earlier-administrator.md)
 - [Four gaps of the tools after an upgrade or a restored backup](bugs/tools-across-an-upgrade.md)
 - [`drain`, `sync`, `fsck`, `status` and a former owner ignored drafts](bugs/tools-ignored-drafts.md)
 - [The tools missed an NFS truncation, an empty file, and a lost draft](bugs/tools-missed-drafts-without-bytes.md)

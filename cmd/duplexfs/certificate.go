@@ -80,7 +80,7 @@ const earlierSiteNotice = "A holder from an earlier site is listed only once it 
 // for them, or "" at the first site.
 func revokeEarlierName(ctx context.Context, call systemCall, name string) (string, error) {
 	topology := call.client.Topology()
-	if topology.Site == 0 {
+	if topology.Site == 0 || name == "" {
 		return "", nil
 	}
 	if topology.GetClusterVersion() < 5 {

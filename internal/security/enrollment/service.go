@@ -155,6 +155,13 @@ func (s *service) createToken(ctx context.Context, c call, request *TokenRequest
 	token := &Token{Role: grant.Role, authority: pki.GetFingerprint(c.current.Certificate)}
 	_, _ = rand.Read(token.secret[:]) // never fails
 	identity := c.conn.Identity()
+	// A revocation deletes only the tokens of known holders, and one from an earlier site can be unknown.
+	if identity.Role == pki.RoleAdmin && s.node.Router().Topology().Site != 0 {
+		_, err := updateHolder.Call(ctx, c.leader, statemachine.SystemShard, describeHolder(identity, c.conn.Certificate()))
+		if err != nil {
+			return nil, err
+		}
+	}
 	creator := Grant{Role: identity.Role, Name: identity.Name, NodeID: identity.NodeID}
 	record := &tokenRecord{
 		hashToID(token.secret[:]), grant, request.UseCount, time.Now().Unix() + request.LifetimeSeconds, creator,
@@ -223,6 +230,15 @@ func describeCertificate(certificate *x509.Certificate) membership.Revocation {
 	return membership.Revocation{Serial: certificate.SerialNumber.Text(16), NotAfter: certificate.NotAfter.Unix()}
 }
 
+func describeHolder(identity pki.Identity, verified *x509.Certificate) *Holder {
+	return &Holder{
+		KeyID: hashToID(verified.RawSubjectPublicKeyInfo),
+		Grant: Grant{identity.Role, identity.Name, identity.NodeID, identity.Prefix, identity.ReadOnly, identity.RootSquash,
+			int64(pki.GetValidity(verified) / time.Second)},
+		Certificates: []membership.Revocation{describeCertificate(verified)},
+	}
+}
+
 // renewCertificate brings a holder's files up to date. Identity and key come from the connection's
 // verified certificate. The one in the request, which can be newer, only decides whether renewal is due.
 func (s *service) renewCertificate(ctx context.Context, c call, request *renewRequest) (*certificateReply, error) {
@@ -240,12 +256,7 @@ func (s *service) renewCertificate(ctx context.Context, c call, request *renewRe
 		}
 		return nil, status.Errorf(status.Unavailable, "the key of %s has changed since it connected", identity.Name)
 	}
-	update := &Holder{
-		KeyID: hashToID(verified.RawSubjectPublicKeyInfo),
-		Grant: Grant{identity.Role, identity.Name, identity.NodeID, identity.Prefix, identity.ReadOnly, identity.RootSquash,
-			int64(pki.GetValidity(verified) / time.Second)},
-		Certificates: []membership.Revocation{describeCertificate(verified)},
-	}
+	update := describeHolder(identity, verified)
 	holder, err := readRecord[Holder](ctx, c.leader, makeKey(tableHolders, update.KeyID))
 	if err != nil {
 		return nil, err
