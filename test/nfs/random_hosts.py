@@ -158,7 +158,8 @@ class Program:
             with open(descriptor, "rb", closefd=False) as file:
                 records = parse_records(file.read())
         except OSError as error:  # TestNewOpenOfAReplacedFileSurvivesATakeover has this known issue.
-            if self.is_interrupted and error.errno == errno.EIO and os.stat("report").st_mtime_ns != earlier_time:
+            is_lost = self.is_interrupted and error.errno in (errno.EIO, errno.ESTALE)
+            if is_lost and os.stat("report").st_mtime_ns != earlier_time:
                 return
             raise
         finally:
