@@ -14,4 +14,4 @@
   In those that it enters, a directory or file that an upload has changed after the marker gets the narrower permissions even if it is older.
 - **Open,** by reading: the correction misses an upload that a former leader with a slower clock has dated, or that lies below a subdirectory whose entry was evicted over a minute before the marker.
   It can also miss one whose import is in progress in an unchanged subdirectory. The first needs the store's time in each entry, and the second a load of every evicted page of the tree.
-- **Tests:** `TestLateMarkerRestrictsLaterUploadsAtEachDepthAndOnEachClock`, `TestLateMarkerWithAnotherOwnerLeavesOlderPrivateSubdirectories`.
+- **Tests:** `TestLateMarkerRestrictsLaterUploadsAtEachDepthAndOnEachClock`, `TestLateMarkerWithAnotherOwnerLeavesOlderPrivateSubdirectories`, `TestKnownBugLateMarkerMissesAnUploadThatAFormerLeaderWithASlowerClockHasDated`.

@@ -8,7 +8,7 @@ K21 and K28 were fixed later: [frozen clock](frozen-clock.md), [pending work](pe
 | K28 | A message between shards whose handler panics is skipped | A retry would panic again and block every later message. No message is known to panic. The target shard now keeps the skipped message, so that the release with the fix can repair its effect. A retry at each start was rejected, because replicas with and without that fix would diverge. | `TestKnownBugMessageThatPanicsIsAcknowledged` |
 | K27 | Saved bytes are plain text in the data directory, and hosts have no quota | Both would be new features. The manual states them, and recommends disk encryption. | `TestKnownBugSavedBytesAreNotEncryptedAtRest` |
 | procedures/19 | A process that read an object client's file before a `recover` and rewrites it afterwards leaves a needless conflict copy | The mount identifies a read by its import, and the recovery imports the version again. It would need the version id for each read, or the shards a row for each imported key that outlives the recovery. | `TestKnownBugRewriteAfterRecoveryCopiesAnObjectThatWasRead` |
-| K10, K11 | Under overload, calls time out and imports are late | Only more speed would help, since object clients cannot be slowed. | `TestKnownBugBurstOfTheDesignLoadDelaysCallsAndImports`, which logs the missed latency limits of a 0.4 s burst |
+| K10, K11 | Under overload, calls time out and imports are late | Only more speed would help, since object clients cannot be slowed. | `TestKnownBugCallsBeyondTheCapacityWaitUntilTheirTimeout`, `TestKnownBugEventOfALateImportReturnsToTheQueue`. Each shows a mechanism, and `bench overload` its effect |
 | K12 | The move of 3 million files takes minutes | Each key needs one write, and the store limits their rate. | `TestKnownBugMoveOfALargeDirectoryOutlastsTheConvergenceLimit`, which extrapolates from the writes of 50 files |
 
 ## Memory under overload

@@ -113,3 +113,4 @@ No gate is missing.
 
 Three expected failures still only log, and cannot fail once their bugs are fixed: two in
 `bench/scenario/known_overload_test.go`, and one for kernels before 6.18 in `test/contract/directory_moves_test.go`.
+The first two were later replaced by tests that can fail, and the third lost its exemption.

@@ -20,7 +20,8 @@ func TestLateDirectoriesOfACrashMakeNoShardStale(t *testing.T) {
 	require.Empty(t, report.LateShards)
 }
 
-func TestLateDirectoriesBeyondTheLimitMakeTheirShardStale(t *testing.T) {
+// See journal/bugs/late-directories-made-shards-stale.md.
+func TestKnownBugLateDirectoriesBeyondTheLimitMakeTheirShardStale(t *testing.T) {
 	const age = maxFeedLag + time.Second
 	var consumer, sender DirectoryLags
 	require.False(t, consumer.RecordEvent(1, "current/", maxFeedLag))

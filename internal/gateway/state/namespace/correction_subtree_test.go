@@ -113,3 +113,15 @@ func TestLateMarkerWithAnotherOwnerLeavesOlderPrivateSubdirectories(t *testing.T
 	require.Equal(t, model.Attributes{Mode: 0o700}, tree.getPermissions(depth-1, "s"))
 	require.Equal(t, model.Attributes{Mode: 0o600}, tree.getPermissions(depth, "later"))
 }
+
+// See journal/bugs/late-marker-missed-subdirectories.md.
+func TestKnownBugLateMarkerMissesAnUploadThatAFormerLeaderWithASlowerClockHasDated(t *testing.T) {
+	tree := newInheritingTree(t, 0, 0o755)
+	writeTime := tree.Time + int64(time.Minute)
+	tree.Time = writeTime + int64(2*time.Second-5*time.Second)
+	tree.importFile(0, "later")
+	tree.Term, tree.Time = tree.Term+1, writeTime+int64(5*time.Second)
+	tree.importMarker(model.Attributes{Mode: 0o700}, writeTime)
+	tree.finishCorrections(tree.Time, nil)
+	require.Equal(t, uint32(0o644), tree.getPermissions(0, "later").Mode, "the known bug did not show")
+}
