@@ -79,19 +79,27 @@ func TestTruncationToAnOutdatedSizeIsNotDroppedByATakeover(t *testing.T) {
 		h.checkSource(`assert error or os.fstat(state).st_size == 0`))
 }
 
-// The cluster cannot tell a dead host from one that waits for its gateway, and has a CLOSE to send.
+// The cluster cannot tell a dead host from one that waits for its gateway, and has a CLOSE to send. An attempt shows
+// nothing if the first dropped reply is that of a lease renewal, because the kill then precedes the staging.
 func TestFileOfADeadHostAndGatewayCanBeOpenedAfterItsLease(t *testing.T) {
-	f := newClusterFixture(t,
+	first := newClusterFixture(t,
 		devcluster.Config{NFSExport: devcluster.LoopbackExport, GatewayArgs: []string{"--lease=5s"}})
-	f.writeFile("report", "old")
-	f.waitForHealthyNodes()
-	gatewayIndex := (f.findLeaderIndex() + 1) % len(f.cluster.Gateways)
-	h := f.mountHost(gatewayIndex)
-	h.runSource(`report = os.open("report", os.O_WRONLY)`)
-	isReplyDropped := h.DropRepliesAfter([]byte("last write"))
-	h.startSource(`os.write(report, b"last write"); os.fsync(report)`)
-	<-isReplyDropped
-	f.cluster.Gateways[gatewayIndex].Kill()
-	h.SetTarget("")
-	devclustertest.ExpectViolation(t, "dead host and gateway", f.checkContent("report", "old"))
+	devclustertest.ExpectRepeatedViolation(t, "dead host and gateway", func() error {
+		f := addDirectory(t, first.cluster)
+		f.writeFile("report", "old")
+		f.waitForHealthyNodes()
+		gatewayIndex := (f.findLeaderIndex() + 1) % len(f.cluster.Gateways)
+		h := f.mountHost(gatewayIndex)
+		h.runSource(`report = os.open("report", os.O_WRONLY)`)
+		isReplyDropped := h.DropRepliesAfter([]byte("last write"))
+		h.startSource(`os.write(report, b"last write"); os.fsync(report)`)
+		<-isReplyDropped
+		f.cluster.Gateways[gatewayIndex].Kill()
+		h.SetTarget("")
+		violation := f.checkContent("report", "old")
+		if violation == nil {
+			require.NoError(t, f.cluster.Gateways[gatewayIndex].Restart(t.Context()))
+		}
+		return violation
+	})
 }
