@@ -3,9 +3,11 @@ package restore_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"duplexfs.dev/duplexfs/internal/gateway/bucket"
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/admintest"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
@@ -64,8 +66,14 @@ func TestRestoreDatesAnImplicitDirectoryByItsOldestKeySinceItWasLastEmpty(t *tes
 	f.PutObject("inbox/case/scan", "first")
 	f.MarkTime()
 	f.RunScript(0, "stat inbox/case; chmod 750 inbox")
-	deleteKey(f, "recreated/")
-	deleteKey(f, "recreated/old")
+	f.MarkTime()
+	// No sync separates the deletes, because the gateways write the marker again if a key outlives it by 20 s.
+	for _, key := range []string{"recreated/", "recreated/old"} {
+		_, err := f.Bucket.Delete(t.Context(), key, bucket.Condition{Unconditional: true})
+		require.NoError(t, err)
+		time.Sleep(4 * time.Second)
+	}
+	f.MarkTime()
 	f.PutObject("inbox/case/scan", "second")
 	f.PutObject("recreated/new", "uploaded")
 	moment := f.MarkTime()
