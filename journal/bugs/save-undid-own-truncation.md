@@ -60,6 +60,13 @@ The model also required that no handle with writes follows a save. It now requir
 - **Fix:** after a truncation by name, the caller's handles continue from the truncated file.
 - **Test:** `TestWriteAfterATruncationByNameRestoresNoRemovedByte`, which failed before.
 
+## A lock holder could not shorten its extension by name
+
+- **Symptom:** `flock`, a write, `truncate(2)` to 4,096 and `ftruncate` to 20 left 4,096 bytes. An independent tester (a model) found it, and the previous release has it too.
+- **Cause:** the handle kept its base, so its save merged with the extension, and a merge keeps the larger size.
+- **Fix:** the call advances the locked writes over its own save, if that has only extended their base.
+- **Test:** `TestLockHolderShortensItsExtensionByName`.
+
 ## Displaced appends
 
 An append goes to the end of the newest revision, as the contract prescribes, although another descriptor has an unsaved size. A program that knows of both assumes other offsets, and its next overwrite or truncation removed the appended bytes.

@@ -199,6 +199,19 @@ os.truncate(local + "log", 4)
 print(read_file(local + "log").decode())`))
 }
 
+func TestLockHolderShortensItsExtensionByName(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.RunPython(`
+write_file(local + "table", b"old")
+descriptor = os.open(local + "table", os.O_RDWR)
+fcntl.flock(descriptor, fcntl.LOCK_EX)
+os.pwrite(descriptor, b"new", 3)
+os.truncate(local + "table", 4096)
+os.ftruncate(descriptor, 7)
+os.close(descriptor)
+require_equal(read_file(remote + "table"), b"oldnew\0")`)
+}
+
 func TestEarlierTruncationRemovesNoBytesThatItsHandleHasFollowed(t *testing.T) {
 	f := e2e.UseSharedCluster(t)
 	f.RunPython(`

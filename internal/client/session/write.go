@@ -173,6 +173,7 @@ func (f *File) RepeatSize(caller Caller, size uint64) (err error) {
 	for _, h := range f.handle.inode.listWriters(undoesSize) {
 		changeErr := h.change(caller, span{offset: size}, func() error {
 			h.checkUnreadBytes(size, math.MaxUint64)
+			h.followExtension(f.handle)
 			h.resize(0, size, h.RepeatResize)
 			h.writing.hasRepeatedSize = true
 			return nil
@@ -182,6 +183,16 @@ func (f *File) RepeatSize(caller Caller, size uint64) (err error) {
 		}
 	}
 	return err
+}
+
+// followExtension advances the locked writes of h over the save of resizer, if that has only extended their base. Their
+// save would otherwise merge with it, which keeps the larger size whatever h has set since. It requires the turn.
+func (h *openHandle) followExtension(resizer *openHandle) {
+	saved, base := resizer.Base(), &h.Base().Stat
+	isNext := resizer.GetSavedRevision() == base.Revision+1 && resizer.IsAttached() && h.IsAttached()
+	if isNext && saved.Stat.Size > base.Size && h.HasWrites() && h.isUnderLock() && len(h.ListChanges(saved)) == 0 {
+		h.changeContent(func() bool { return h.AdvanceTo(saved, handle.Advance{Cause: handle.ByMerge}) })
+	}
 }
 
 // ExtendTo is SetSize that never shrinks the file.
