@@ -10,3 +10,4 @@
   Those calls now take 0.001 to 0.02 s. A HEAD that hangs still blocks the directory for 3 s each minute.
 - **Remaining:** the mount reads the call from `/proc`, so a caller that it may not trace, or one that uses io_uring, still gets `EEXIST` until the event. So does any caller while the HEAD fails, and the name of a prefix whose last key was deleted.
 - **Tests:** `TestExclusiveCreatesStartFromADeleteWhoseEventIsLate`, `TestContendedLockFileOutsideTheBucketCostsNoRequest`, `TestWaitersForAnExportedLockFileDoNotEachWaitForTheBucket`.
+- **Test of the remainder:** `TestKnownBugExclusiveCreateOfAnUntraceableCallerFailsUntilTheEventOfADelete`.

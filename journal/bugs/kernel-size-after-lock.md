@@ -28,4 +28,7 @@
   | 200 | 8.0, 4.8, 5.0 ms | 13.2, 12.9, 14.5 ms |
 
 - **Open:** a lock on a part of a file does not do that, because SQLite takes several for each transaction. Nor is it done for a descriptor that uses the page cache, as before Linux 6.6.
+- **Failed attempt:** to do it at every lock, also for `O_APPEND` descriptors. That corrected `sendfile`, the unused mapping and [the position after an append](position-after-an-append.md).
+  But a SQLite program with a log and a second database open needed 16.5 and 16.5 ms for a read transaction instead of 14.3 and 13.1, at a round trip of 1 ms. A first pair, on a starved machine, had 78 instead of 209 ms.
+  The mount cannot spare SQLite that cost: a partial lock that guards another file sends the same request, and the kernel uses its size before it sends another.
 - **Tests:** `TestFirstUseAtTheOldEndFollowsALockFile`, and `test/known/kernel_cache_test.go` for the rest.

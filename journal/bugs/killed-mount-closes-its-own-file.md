@@ -10,3 +10,4 @@
 - **Cost:** one shared page.
 - **Test:** `TestKilledMountExitsIfTheParentThreadOfItsWatchdogClosesItsFiles` stops that thread with `PTRACE_O_TRACEEXIT` until all others have exited. Without the fix it hangs in `request_wait_answer`.
 - **Check:** 1,000 mounts were killed during their first two seconds, half of them within 120 ms. None hung, and no process was left. 19 took about a second to exit, as when the watchdog acts.
+  A repetition on bb1093d7 killed 1,000 more, half of them within 60 ms of the mount's appearance. None hung, no process was left, and 7 took about a second.

@@ -12,7 +12,7 @@
   Such a page is now dropped in the background, and the next `read` waits for that.
 - **Fix, for a write that extends the file:** the kernel does not retrieve bytes beyond its size, and the mount took the shorter result for a match. With a reader and a storing thread,
   3 of 32,000 such writes were lost, and the mapping lacked 10. That page is now dropped too, and the WRITE waits up to 50 ms for that. 0 of 77,000 failed.
-- **Open, from reading only:** for a cached write without `O_SYNC`, a mapping can show the previous bytes until a background drop. 21,000 writes inside a file did not show it, so the test that only logged that count is gone.
+- **Open, from reading only:** for a cached write without `O_SYNC`, a mapping can show the previous bytes until a background drop. 21,000 writes inside a file did not show it, so the test that only logged that count is gone. `-check-mapping` asserts it for extending writes.
 - **Attempt for that:** three more threads read and dropped the page in a loop, and a test build delayed the background drop by 5 ms. That drop was started 1,870 times in 331,000 writes, and the mapping lacked none.
   A WRITE that waits up to 50 ms for it was also built. 153 of 1,243 waits timed out, and the program made 36,000 writes in the same 20 s. With no failure to remove, it was not kept.
 - **Not done:** to drop the pages during each WRITE. The kernel keeps a partly written page locked until the reply if it has not read that page, so the mount would deadlock.

@@ -6,4 +6,5 @@
 - **Fix:** an exclusive lock on a whole file raises the kernel's size for each `O_APPEND` descriptor of its process.
 - **Rejected:** doing so at every lock. SQLite takes several for each transaction, and many of its programs have a log open. `EINTR` for such a write is not repeated by C's stdio.
 - **Cost:** one more round trip for such a lock, if its process has an `O_APPEND` descriptor of another file.
-- **Test:** `TestPositionAfterAnAppendUnderALockFileIsTheEndOfTheRecord`.
+- **Open** under a shared or partial lock. [An attempt](kernel-size-after-lock.md#the-first-use-at-the-old-end-under-a-lock-on-another-file) measured that cost.
+- **Tests:** `TestPositionAfterAnAppendUnderALockFileIsTheEndOfTheRecord`, `TestKnownBugPositionAfterAnAppendIsTooLowUnderAPartialLockOnAnotherFile`.

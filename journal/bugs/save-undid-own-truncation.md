@@ -51,7 +51,7 @@ An independent tester (a model) found both cases. They need one process and no f
 ## The model of a handle
 
 `TestHandlesFollowTheModel` failed in some runs after these changes, because `CanAdvanceTo` let any own save advance a handle with followed writes. Only `FollowSave` checks that they are kept, and only it now may. No other caller used that cause.
-The model also required that no handle with writes follows a save. It now requires that of unsaved writes, as the rule says. That change has been [reviewed and made stricter](../decisions/review-of-checks-for-cluster-version-5.md#third-review).
+The model also required that no handle with writes follows a save. It now requires that of unsaved writes, as the rule says. That change has been [reviewed and made stricter](../decisions/review-of-checks-for-cluster-version-5.md#review-of-the-mounts-checks).
 
 ## A write after `truncate` by name restored the removed bytes
 
@@ -77,6 +77,15 @@ An append goes to the end of the newest revision, as the contract prescribes, al
 | Otherwise the save of a change that can remove displaced bytes leaves a retained copy. The process's pending appends are saved first. | No byte vanishes. |
 | In cluster version 5, a gateway also makes that copy for a save that beats a bare resize. | It had made none there, also for other unproven bytes. |
 | A handle that follows a save forgets the truncations that preceded those bytes. | An earlier `O_TRUNC` no longer removes them at the next save. |
+
+The measure was random programs of one process, with up to 10 opens, writes, resizes and appends, compared with a local disk. A byte counted as lost if the disk had it, no call failed, and neither the file nor a copy had it.
+
+| 12,000 programs | Equal to the disk | Old bytes returned | Lost a byte | Had it only in a retained copy |
+|---|---|---|---|---|
+| Before | 8,724 | 73 | 26, of which retained copies were not inspected | |
+| After | 9,207 | 22 | 1 | 20 |
+
+With an earlier state of the fix, 7 programs that had equalled the disk no longer did. Of 12,000 new programs, 4 lost a byte. Two of those led to the change of the gateway, and the others are of the open kind below.
 
 - **Rejected:** to publish the truncation with the first append. A killed `exec 3> f; echo a >> f` would then lose the previous revision, and `program > log` would end its rewrite early.
 - **Wrong guesses:** no retained copy seemed necessary once the truncation was published. With two resized descriptors, 4 programs then lost bytes that had been in a conflict copy before.

@@ -114,3 +114,20 @@ No gate is missing.
 Three expected failures still only log, and cannot fail once their bugs are fixed: two in
 `bench/scenario/known_overload_test.go`, and one for kernels before 6.18 in `test/contract/directory_moves_test.go`.
 The first two were later replaced by tests that can fail, and the third lost its exemption.
+
+## Review of the mount's checks
+
+A reviewer (a model) that wrote none of these edits checked them. The restorations are its own, and nobody has reviewed them.
+
+| Check | Verdict | Now |
+|---|---|---|
+| The retry in `checkCloseDuringSiblingSave` | The edit was needed: an `fsync` publishes another handle's write only if the file was empty, so only the first attempt could succeed. But it left the content of failed attempts unchecked. | Each attempt checks its content on another host. With the product's fix removed, 3 of 3 runs failed. |
+| `hadUnsavedWrites` in the model of a handle | The rule is right: only unsaved bytes prevent the advance. But the model asked the product's own flag which writes are unsaved, and did not check what became of the others. | The model tracks that itself, and requires that followed writes outlast the next save, unless a later rewrite or a missed save has replaced them. |
+| The timeouts without the bucket | Counting requests is stricter than the script's timeout, but 10 calls are a smaller load. | Both 10 and 60 calls run, and both count. |
+| The stale mapping | The deleted test asserted nothing. | `-check-mapping` makes the same program assert it. That assertion passed 8 of 8 runs under load. CI omits it, because the mount waits only 50 ms for that page, so it would assert a speed. |
+| The differential model omits an inherited read after any later lock | Too wide. | Only a lock of a process that has that handle counts. |
+| It omits a read of changes that the caller has inherited only by a mapping | Right: the contract speaks of an inherited descriptor, and the earlier model had no lasting mappings. | Unchanged |
+| It omits other ambiguous inherited reads and guarded rewrites | Right: the contract orders neither two inherited descriptors nor two saves of one unlock. Both rules are new, and the invariants cover those programs. | Unchanged |
+| Round trips: 6 for a create, 9 for a replacement | Right: the contract requires the bucket's current version at a create and at a rename. Of [the ways to avoid that wait](../bugs/create-ignored-earlier-put.md), one was not built, and the others give wrong results. | Unchanged |
+
+The model of a handle has also been [corrected for previews](../bugs/model-of-a-handle-failed-rarely.md), and the differential model predicts two new merges of lock holders.

@@ -1,6 +1,7 @@
 package fuse
 
 import (
+	"flag"
 	"testing"
 
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
@@ -222,7 +223,7 @@ require_equal(read_file(remote + "table") == b"c" * size, True)`)
 }
 
 // extendingWriteProgram extends a mapped file through the page cache, while other threads make the kernel drop
-// the page, read it again and write it back. stale_count counts the writes that the mapping did not show at once.
+// the page, read it again and write it back. With CHECKS_MAPPING, the mapping must show each write at once.
 const extendingWriteProgram = ringDefinitions + `
 libc.mmap.restype = ctypes.c_size_t
 WRITE_COUNT = 500
@@ -242,6 +243,7 @@ def extend_file():
     for offset in range(1, 1 + WRITE_COUNT):
         os.pwrite(descriptor, b"W", offset)
         ctypes.memmove(loaded, address + offset, 1)
+        assert loaded.raw == b"W" or not CHECKS_MAPPING, f"the mapping lacks the write at {offset}"
     stop_event.set()
 
 ring, deadline = Ring(), time.monotonic() + 10
@@ -258,7 +260,14 @@ while time.monotonic() < deadline:
     os.unlink(local + "table")
 `
 
+// A WRITE waits only 50 ms for the drop of a page, so a starved mount can fail this check.
+var checksMapping = flag.Bool("check-mapping", false, "require that a mapping shows each extending write at once")
+
 func TestWriteBackOfAnotherThreadKeepsAWriteThatExtendsTheFile(t *testing.T) {
 	skipWithoutRings(t)
-	e2e.UseSharedCluster(t).RunPython(extendingWriteProgram)
+	setting := "CHECKS_MAPPING = False"
+	if *checksMapping {
+		setting = "CHECKS_MAPPING = True"
+	}
+	e2e.UseSharedCluster(t).RunPython(setting + extendingWriteProgram)
 }

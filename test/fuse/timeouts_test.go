@@ -88,24 +88,34 @@ run_threads(*[lambda index=index: require_equal(get_errno(os.open, str(index), o
 	f.WaitUntil(func() error { return f.Hosts[0].WriteFile("after", nil) })
 }
 
-// Only a call that gets a timeout of its own sends its change.
 func TestTimeoutsOfCallsInOneDirectoryDoNotAddUpWithoutTheBucket(t *testing.T) {
+	require.Less(t, countChangesWithoutTheBucket(t, 10), 7)
+}
+
+// With a whole timeout of 2 s for each call, either kind would need over 120 s.
+func TestTimeoutsOfManyCallsInOneDirectoryDoNotAddUpWithoutTheBucket(t *testing.T) {
+	require.Less(t, countChangesWithoutTheBucket(t, 60), 30)
+}
+
+// countChangesWithoutTheBucket makes callCount concurrent calls of each of two kinds, which must fail. Only a call that
+// gets a timeout of its own sends its change.
+func countChangesWithoutTheBucket(t *testing.T, callCount int) int {
 	f, _ := e2e.StartClusterWithShortTimeout(t, e2e.LongLease)
 	f.WaitUntil(func() error {
-		_, err := f.Hosts[0].TryScript("for index in {0..9}; do echo text > old-$index; done")
+		_, err := f.Hosts[0].TryScript(fmt.Sprintf("for index in {0..%d}; do echo text > old-$index; done", callCount-1))
 		return err
 	})
 	program := f.StartSuspendedPython(`
 suspend_program()
 for change, prefix in ((os.mkdir, "new"), (os.unlink, "old")):
     run_threads(*[lambda index=index: require_equal(get_errno(change, f"{prefix}-{index}"), errno.EIO)
-        for index in range(10)])`)
+        for index in range(` + fmt.Sprint(callCount) + `)])`)
 	f.ApplyToGateways(control.Rule{Action: control.Disconnect})
 	f.WaitForClusterProblem("has no contact")
 	counts := countRequests(f, program.FinishScript)
-	require.Less(t, counts["mount.create"]+counts["mount.remove"]+counts["mount.mutate_with_page"], 7)
 	f.SetStoreFaults(control.Faults{})
 	f.WaitUntil(func() error { return f.Hosts[0].WriteFile("after", nil) })
+	return counts["mount.create"] + counts["mount.remove"] + counts["mount.mutate_with_page"]
 }
 
 func TestKnownBugTimeoutsOfLookupsAddUpWithoutTheBucket(t *testing.T) {
