@@ -4,6 +4,7 @@
 - **Cause:** only the entry kept the permissions of a deleted marker, until the gateways wrote it again 20 s later.
 - **Fix:** the first read of a directory takes them from the deleted version, if some key has existed below it ever since. If a key began in the very second of the delete, they only restrict.
 - **Wrong guess:** that this needs a listing for each directory without a marker. The first listing or HEAD already shows the delete marker, so only such a directory pays.
+- **Regression,** found by an independent tester (a model): a move also deletes a marker, so uploads that stayed at the old name got the permissions of the directory that had left. The bucket does not say who deleted a marker. So the import that creates such a directory again gives it a marker, if the deleted one would mislead. That costs up to two listings and a HEAD for a new directory whose marker is deleted. A cluster that is lost before that import still misleads. Test: `TestUploadAtTheOldNameOfAMoveKeepsItsPermissionsInANewCluster`.
 - **Cost:** two listings, a HEAD and at most one commit at the first `stat` of a directory with a deleted marker. A directory that was removed and filled again within one second can keep its narrower permissions in a new cluster.
 - **Not covered:** MinIO and SeaweedFS, which keep no versions of markers; an expired version; a directory whose first 1,000 versions show no key that outlived the marker.
 - **Test:** `TestNewClusterKeepsThePermissionsOfADeletedMarker`.

@@ -1,7 +1,10 @@
 package permissions
 
 import (
+	"errors"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"duplexfs.dev/duplexfs/internal/s3sim/control"
 	"duplexfs.dev/duplexfs/internal/testing/e2e"
@@ -89,4 +92,30 @@ func TestFirstChmodOfAnImplicitDirectoryOpensNoUnreadUpload(t *testing.T) {
 	waitForMarkerMode(f, "inbox/case/", "775")
 	f.StartSuccessorCluster()
 	f.RequirePermissions(map[string]string{"inbox/case/public": "0:0 644", "inbox/case/private": "0:0 600"})
+}
+
+func TestUploadAtTheOldNameOfAMoveKeepsItsPermissionsInANewCluster(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 750 parent; mkdir -m 755 parent/inbox; chown 1001 parent/inbox; ls -R")
+	f.RunTool("sync", f.Directory)
+	f.SetStoreFaults(control.Faults{Feed: control.FeedFaults{Stalled: true}})
+	f.PutObject("parent/inbox/late", "upload")
+	waitForLaterStoreTime(f, "parent/inbox/late")
+	f.Hosts[0].RunScript("mv parent/inbox parent/done")
+	f.WaitUntil(func() error {
+		_, err := f.Bucket.GetObject(t.Context(), "parent/inbox/", "")
+		if err == nil {
+			return errors.New("the old marker still exists")
+		}
+		return nil
+	})
+	f.SetStoreFaults(control.Faults{})
+	f.WaitForQueuedEvents(0)
+	f.RunTool("sync", f.Directory)
+	const describeUploads = "find parent -name late -printf '%p %U %m'"
+	expected := f.Hosts[0].RunScript(describeUploads)
+	t.Log(expected)
+	f.StartSuccessorCluster()
+	require.Equal(t, expected, f.Hosts[0].RunScript(describeUploads))
 }

@@ -173,6 +173,32 @@ func (e *Engine) applyDeletedMarker(
 	return err
 }
 
+// isMisledByDeletedMarker reports whether a new cluster would give the directory at prefix other permissions than
+// inherited. The move or the removal of a directory deletes its marker, although an upload can have arrived meanwhile.
+func (e *Engine) isMisledByDeletedMarker(ctx context.Context, prefix string, inherited model.Attributes) (bool, error) {
+	if e.Permissions == nil {
+		return false, nil
+	}
+	permissions, isProven, err := e.FindDeletedPermissions(ctx, prefix, inherited)
+	return isProven && *permissions != inherited.GetPermissions(), err
+}
+
+// supersedeDeletedMarker schedules a marker for the new directory id, unless its first read is still to come.
+func (e *Engine) supersedeDeletedMarker(ctx context.Context, id model.InodeID) error {
+	directory, err := e.getDirectory(ctx, id)
+	if err != nil {
+		return err
+	}
+	entry, err := e.GetSummary(ctx, directory.Location)
+	if entry == nil || entry.Stat.Inode != id || entry.NeedsMetadata ||
+		entry.Stat.PermissionSource != model.PermissionsInherited {
+		return err
+	}
+	request := &namespace.Metadata{File: directory.GetRef(), Revision: entry.Stat.Revision}
+	_, err = namespace.ExportPermissions.Call(ctx, e.Caller, directory.Location.Directory.Home(), request)
+	return err
+}
+
 // headUnlistedMarker returns the marker of directory, or nil. It records a deleted one, as a listing does.
 func (e *Engine) headUnlistedMarker(ctx context.Context, directory *namespace.Directory) (*bucket.Object, error) {
 	newest, err := e.Store.HeadNewest(ctx, directory.Prefix)

@@ -82,12 +82,16 @@ func (e *Engine) addSubdirectory(
 	subdirectory := bucketsync.Subdirectory{
 		Parent: parent, Prefix: prefix, Attributes: &defaults.Directory, NeedsMetadata: !isFinal,
 	}
+	needsMarker := false
 	if !fromListing && e.LookupName != nil { // The event of the prefix's marker can be late or lost.
-		marker, err := e.headListedObject(ctx, prefix, "")
+		newest, err := e.Store.HeadNewest(ctx, prefix)
+		if err == nil && newest.Object == nil && newest.ID != "" && isFinal {
+			needsMarker, err = e.isMisledByDeletedMarker(ctx, prefix, defaults.Directory)
+		}
 		if err != nil {
 			return 0, err
 		}
-		if marker != nil && marker.Refusal != nil {
+		if marker := newest.Object; marker != nil && marker.Refusal != nil {
 			subdirectory.NeedsMetadata = true
 		} else if marker != nil && isMarker(marker) {
 			metadata, err := e.readMarkerAttributes(ctx, marker, defaults)
@@ -103,7 +107,10 @@ func (e *Engine) addSubdirectory(
 	if err != nil {
 		return 0, err
 	}
-	return ids[0], nil
+	if needsMarker && ids[0] != 0 {
+		err = IgnoreStale(e.supersedeDeletedMarker(ctx, ids[0]))
+	}
+	return ids[0], err
 }
 
 // addSubdirectories runs namespace.AddSubdirectories for parents that have one home.
