@@ -137,15 +137,40 @@ require_equal(read_file(remote + "table"), b"AAbbcc")`)
 	}
 }
 
-func TestLockedRecordDoesNotOverwriteAnotherHoldersZeros(t *testing.T) {
-	f := e2e.UseSharedCluster(t)
-	f.HoldExports("table") // An export joins the zeros with the other bytes.
-	f.RunPython(editFirstRecord + `
+// The first holder writes outside its lock. A host cannot tell the zeros from an exported hole.
+func TestKnownBugLockedExtensionOverwritesAnotherHoldersZeros(t *testing.T) {
+	devclustertest.ExpectViolation(t, "record of zeros", e2e.UseSharedCluster(t).FindViolation("2", editFirstRecord+`
 os.pwrite(editor, b"CC", 4)
 other = os.open(remote + "table", os.O_RDWR)
 fcntl.lockf(other, fcntl.LOCK_EX, 2, 4)
 os.pwrite(other, bytes(2), 4)
 os.close(other)
-require_eio(lambda: os.fsync(editor))
-require_equal(read_file(remote + "table"), b"aabb\0\0")`)
+try:
+    os.fsync(editor)
+except OSError as error:
+    require_equal(error.errno, errno.EIO)
+print(len(os.listdir(remote)))`))
+}
+
+// The later save splits the exported extent at the edge of the hole.
+func TestLockAdvancesAWriterWhoseExportedHoleIsBesideANewerRecord(t *testing.T) {
+	f := e2e.UseSharedCluster(t)
+	f.Hosts[0].MustWriteFile("table", "aa")
+	writer := f.StartSuspendedPython(`
+writer = os.open("table", os.O_RDWR)
+fcntl.lockf(writer, fcntl.LOCK_EX, 2, 2)
+os.pwrite(writer, b"bb", 2)
+suspend_program()
+fcntl.lockf(writer, fcntl.LOCK_EX, 2)
+require_equal(os.pread(writer, 9, 0), b"AAbbcc")`)
+	const saveRecord = `
+other = os.open(remote + "table", os.O_RDWR)
+fcntl.lockf(other, fcntl.LOCK_EX, 2, offset)
+os.pwrite(other, record, offset)
+os.close(other)`
+	f.RunPython(`offset, record = 4, b"cc"` + saveRecord)
+	f.RunTool("sync", f.Directory)
+	f.HoldExports("table")
+	f.RunPython(`offset, record = 0, b"AA"` + saveRecord)
+	require.NoError(t, writer.FinishScript())
 }

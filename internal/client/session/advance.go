@@ -281,9 +281,10 @@ func (h *openHandle) hasSameTail(newer *model.Snapshot) (bool, error) {
 func (h *openHandle) compareExtents(newer *model.Snapshot, parts model.Extents) (differs bool, err error) {
 	base := *h.Base()
 	for _, part := range parts {
-		// Only an export, which turns holes into zeros, can add bytes that equal those of the base.
-		start := max(part.Offset, base.Stat.Size)
-		if part.End() > start && part.Object == nil && !mayBeInlinedHole(newer, start, part.End()) {
+		// Only an export, which turns holes into zeros, can add bytes that equal those of the base. A gateway sends the
+		// object of a small file as inline bytes.
+		mayBeExported := part.Object != nil || part.Chunk == nil && newer.Stat.Size <= model.MaxInlineBytes
+		if part.End() > base.Stat.Size && !mayBeExported {
 			return true, nil
 		}
 		differs, err = h.compareRange(base.Extents, newer.Extents, part.Offset, part.End())
@@ -292,14 +293,6 @@ func (h *openHandle) compareExtents(newer *model.Snapshot, parts model.Extents) 
 		}
 	}
 	return differs, err
-}
-
-// mayBeInlinedHole reports whether [start, end) can be an exported hole. That lies between other bytes of one extent,
-// which a gateway sends as inline bytes if the file is small.
-func mayBeInlinedHole(snapshot *model.Snapshot, start, end uint64) bool {
-	return snapshot.Stat.Size <= model.MaxInlineBytes && slices.ContainsFunc(snapshot.Extents, func(e model.Extent) bool {
-		return e.Chunk == nil && e.Offset < start && end < e.End()
-	})
 }
 
 // changeContent calls advance, which reports whether it has given h other content than by a write.
