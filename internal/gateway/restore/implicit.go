@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -58,32 +57,39 @@ func (r *restorer) findImplicitOrigin(
 	return origin, false, nil
 }
 
-// recreateImplicitDirectory gives a marker to a directory that never had one and has vanished, if a parent's marker has
-// changed since the oldest of descendants. The directory can have kept the earlier permissions.
+// recreateImplicitDirectory gives a marker to a directory that never had one and has vanished, if it would now inherit
+// other permissions than at its creation.
 func (r *restorer) recreateImplicitDirectory(
 	ctx context.Context, prefix string, descendants []bucket.Version,
 ) (isChanged bool, err error) {
-	origin := slices.MinFunc(descendants, compareWriteTimes).LastModified
-	permissions, isEstimate, err := r.findInheritedPermissions(ctx, prefix, origin)
-	if err != nil || !isEstimate {
-		return false, err
-	}
 	page, err := r.Bucket.List(ctx, bucket.ListRequest{Prefix: prefix, Limit: 1})
 	if err != nil || len(page.Versions) > 0 || page.IsTruncated {
+		return false, err
+	}
+	origin, _, err := r.Syncer.FindPrefixStart(ctx, prefix, slices.MinFunc(descendants, compareWriteTimes).LastModified)
+	if err != nil {
+		return false, err
+	}
+	permissions, isEstimate, err := r.findInheritedPermissions(ctx, prefix, origin)
+	if err != nil || permissions == nil {
 		return false, err
 	}
 	defaults, err := r.Syncer.FindDefaults(ctx, prefix)
 	if err != nil || defaults.Directory == *permissions {
 		return false, err
 	}
-	if r.request.IsDryRun {
-		return true, nil
+	if r.request.IsDryRun { // The parents are not restored, so defaults can lack their permissions.
+		restored, _, err := r.findInheritedPermissions(ctx, prefix, r.request.Time)
+		return isEstimate || restored != nil && *restored != *permissions, err
 	}
 	stat := model.Stat{Kind: model.KindDirectory, Attributes: *permissions}
 	stat.Attributes.ModifyTime, stat.Attributes.AccessTime = origin.UnixNano(), origin.UnixNano()
 	absent := &bucket.Version{Object: bucket.Object{ObjectRef: model.ObjectRef{Key: prefix}}}
 	err = r.uploadSource(ctx, &namespace.ExportSource{Snapshot: model.Snapshot{Stat: stat}}, "", absent)
-	return true, cmp.Or(err, errInheritanceUnknown)
+	if err == nil && isEstimate {
+		err = errInheritanceUnknown
+	}
+	return true, err
 }
 
 func compareWriteTimes(left, right bucket.Version) int {
