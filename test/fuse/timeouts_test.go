@@ -101,10 +101,9 @@ func TestTimeoutsOfManyCallsInOneDirectoryDoNotAddUpWithoutTheBucket(t *testing.
 // gets a timeout of its own sends its change.
 func countChangesWithoutTheBucket(t *testing.T, callCount int) int {
 	f, _ := e2e.StartClusterWithShortTimeout(t, e2e.LongLease)
-	f.WaitUntil(func() error {
-		_, err := f.Hosts[0].TryScript(fmt.Sprintf("for index in {0..%d}; do echo text > old-$index; done", callCount-1))
-		return err
-	})
+	for index := range callCount { // On a busy machine, a save can exceed the short timeout.
+		f.WaitUntil(func() error { return f.Hosts[0].WriteFile(fmt.Sprint("old-", index), []byte("text\n")) })
+	}
 	program := f.StartSuspendedPython(`
 suspend_program()
 for change, prefix in ((os.mkdir, "new"), (os.unlink, "old")):
