@@ -131,3 +131,54 @@ A reviewer (a model) that wrote none of these edits checked them. The restoratio
 | Round trips: 6 for a create, 9 for a replacement | Right: the contract requires the bucket's current version at a create and at a rename. Of [the ways to avoid that wait](../bugs/create-ignored-earlier-put.md), one was not built, and the others give wrong results. | Unchanged |
 
 The model of a handle has also been [corrected for previews](../bugs/model-of-a-handle-failed-rarely.md), and the differential model predicts two new merges of lock holders.
+
+## Third review
+
+A reviewer (a model) that wrote none of the changes read the difference from 4fcc6931 to 49d94af6, and ran single
+tests. It ran no upgrade, and read the changes of the mount and the NFS server only for their formats. Nobody has reviewed its three edits of tests.
+
+### Version gates
+
+No gate is missing.
+
+- The index of locks, `Directory.HasDeletedMarker`, `Entry.WasRead`, `FormerPermissions.WasInherited`, `Metadata.Preceding`, deferred corrections and their
+  times, the cause `recovery`, the pending move at an export and the copy of unproven bytes depend on version 5, or on a value that only it stores.
+- `HasReadWriteOpen`, the new fields of `StoredView`, the settings in the ownership record and revocations by name are written only in version 5.
+- `Import.HasFormerPermissions` and `Listing.HasDeletedMarker` can be in a command of version 4, which ignores them.
+- From reading: a directory that version 4 has marked for another read lacks `WasRead`. If its marker is imported after the
+  finalization and before that read, its earlier uploads get no correction.
+
+### Weaker checks
+
+| File | What is weaker | Verdict |
+|---|---|---|
+| `verify/check/queued_calls.go` | During an outage and for 10 s after it, `EIO` may come early within 1 s of a timeout on the same mount, or of another such error. That process's handles may then fail. | Permitted: calls wait *up to* one timeout. It is wider than the mount's rule, which covers only lookups and changes in the same directory. It stays, because the history has neither the kind nor the directory of a call, and the former rule hid its own false alarm in 29 of 30 runs. A narrower rule was not tried. |
+| `test/operations/disks_test.go` | Without a handover in 15 s, the delay of a sync grows from 50 to 125 and 250 ms. | Not prescribed. Only a unit test now requires that 50 ms count as slow. The former test failed on a starved machine. |
+| `test/nfs/random_hosts.py`, `random_hosts_test.go` | A version of the ledger may end within a record at a page. The log of an NFS host may have 8 broken records, and must still have every byte. | Not prescribed: P2 forbids both. They are the open bugs of two expected failures, and the strict check would fail in some runs. |
+| `test/locks/record_merges_test.go` | `TestLockedRecordDoesNotOverwriteAnotherHoldersZeros` became an expected failure when its fix was undone. | Not prescribed: [that bug](../bugs/exported-hole-stopped-an-advance.md) is open, and wider than in 4fcc6931. |
+| `engine/bucket_test.go` | A write keeps its date across a part count and across versions that were never current. | Right: neither changes the current bytes. |
+| `engine/renamed_marker_test.go` | Seed 1656054 gets 40 schedules instead of a search of 5,000, beside a new simulation of its causes. | The former search was run once more, and found no violation. |
+| `bench/scenario/known_overload_test.go` | It is deleted, so no test runs that burst. | It required only that the run returned no error. Its replacements can fail, but show mechanisms instead of latencies. |
+
+### Other changed files
+
+| Files | Result |
+|---|---|
+| `verify/run.go`, `verify/check/failures.go` | Stricter: a setup is repeated only after its own starved timeout. |
+| `handle/model_test.go` | The former expectation contradicted the contract, since a close publishes only its own writes. The new one is exact, and the rule for followed writes is stricter. |
+| `test/nfs/random_hosts.py`, the read of the report | Stricter: the open must succeed, and the report must have changed. |
+| `session/save_test.go`, `test/contract/directory_moves_test.go`, `test/permissions/former_permissions_test.go`, `test/fuse/{timeouts,mapped_pages}_test.go` | Stricter. |
+| `test/differential` | It omits fewer inherited reads, and predicts two merges. Its limit of undecided calls is unchanged. |
+| `namespace/lease_end_cost_test.go`, `test/contract/own_truncations_test.go`, `test/nfs/known_issues_test.go`, `test/permissions/known_bugs_test.go` | Expected failures became tests of the fixes, or narrower expected failures. |
+| `test/sync/{feed,late_events}_test.go`, `test/nfs/{expected_close,equal_requests}_test.go`, `recovery/{races,recover}_test.go`, `pki_test.go`, `enrollment_test.go`, `state/pending_test.go`, `health/directory_lag_test.go` | Equal assertions. |
+
+### Races of the new tests
+
+Most new end-to-end tests ran 3 to 10 times at a load average of 100 to 220, and none failed. Most new programs of `test/{contract,locks,known}` also passed with random pauses
+of 0.4 s between their lines, and those of `test/nfs` with 2 s around each step. Three races were found by reading, and had not been seen to fail. No assertion has changed.
+
+| Test | Race | Change |
+|---|---|---|
+| `TestFileOfADeadHostAndGatewayCanBeOpenedAfterItsLease` | If another reply is dropped first, the kill precedes the staging, and the bug does not show. | It makes another attempt. A forced early kill needed two. |
+| `TestRestoreDatesAnImplicitDirectoryByItsOldestKeySinceItWasLastEmpty` | Two slow runs of `sync` let the gateways write the deleted marker again. | No `sync` separates the deletes. It still fails without its fix. |
+| `TestTimeoutsOfManyCallsInOneDirectoryDoNotAddUpWithoutTheBucket` | Its 60 saves had one timeout, and all started again if one took 2 s. | Each has its own attempts. |
