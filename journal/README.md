@@ -355,9 +355,12 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [An export that ended after a directory rename stripped a newer PUT's metadata](bugs/late-export-over-newer-put.md)
 - [Late healing below evicted directories](bugs/late-healing-below-evicted-directories.md)
 - [A late private marker missed the uploads in subdirectories](bugs/late-marker-missed-subdirectories.md)
+- [A late wider marker opened older files that a PUT had replaced](bugs/late-marker-opened-older-files.md)
+- [A second save before the first export undid a client's delete](bugs/second-save-undid-a-delete.md)
+- [Exports that hang in one directory block large saves in others (open)](bugs/hanging-exports-fill-the-backlog.md)
 - [Late mutations lost their position, and retries had no budget](bugs/late-mutations-lost-their-position.md)
 - [A late write hid a delete, or was recovered as a conflict copy](bugs/late-write-hid-a-delete.md)
-- [The end of each lease loads every lock of a shard (open)](bugs/lease-end-loads-every-lock.md)
+- [The end of each lease loaded every lock of a shard](bugs/lease-end-loads-every-lock.md)
 - [--lease had no upper bound](bugs/lease-upper-bound.md)
 - [fstat after a lock showed a link for a removed lock file](bugs/link-count-after-lock.md)
 - [A link to a never-saved file fails, or publishes its first half](bugs/link-of-a-never-saved-file.md)
@@ -391,7 +394,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A file name took over a directory on MinIO](bugs/marker-alias.md)
 - [The export of a marker dropped the permissions of an object client's marker](bugs/marker-below-an-export.md)
 - [A moved directory left its former marker in the bucket](bugs/marker-beside-restored-body.md)
-- [A directory and its marker differ after racing renames](bugs/marker-during-renames.md)
+- [A directory and its marker differed after racing renames](bugs/marker-during-renames.md)
 - [A moved private directory was restored as a public one](bugs/marker-of-moved-directory.md)
 - [On MinIO, a plain PUT of a private directory's marker made `recover` open it](bugs/marker-overwritten-in-place.md)
 - [One marker PUT scanned a whole directory in one command](bugs/marker-scanned-a-directory-in-one-command.md)

@@ -11,7 +11,6 @@
 - **Cost:** one command for each such directory, when an object client restricts a marker or changes its owner. With a clock 20 s ahead, 10 of 32 files from 15 s before the marker still get its narrower permissions and its owner.
 - **Regression,** found by an independent tester (a model): a new owner also counted as a restriction, so old private subdirectories and replaced files passed to that owner.
   The correction no longer enters a subdirectory that the marker would expose, since that one keeps its permissions with punctual events too.
-  In those that it enters, a directory or file that an upload has changed after the marker gets the narrower permissions even if it is older.
 - **Open,** by reading: the correction misses an upload that a former leader with a slower clock has dated, or that lies below a subdirectory whose entry was evicted over a minute before the marker.
   It can also miss one whose import is in progress in an unchanged subdirectory. The first needs the store's time in each entry, and the second a load of every evicted page of the tree.
 - **Tests:** `TestLateMarkerRestrictsLaterUploadsAtEachDepthAndOnEachClock`, `TestLateMarkerWithAnotherOwnerLeavesOlderPrivateSubdirectories`, `TestKnownBugLateMarkerMissesAnUploadThatAFormerLeaderWithASlowerClockHasDated`.

@@ -1,6 +1,7 @@
 package bucketsync
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -155,12 +156,13 @@ func (c *corrector) restrictsKeysBelow(correction *namespace.Correction, stat *m
 
 func (c *corrector) correctEntry(correction *namespace.Correction, entry *namespace.Entry) (isChangedDirectory bool) {
 	txn, stat, previous := c.txn, &entry.Stat, entry.Stat.Attributes
-	if entry.Sync.Host != "" || !correction.CorrectPermissions(stat.Kind, &stat.Attributes) {
+	isOlder := entry.InheritanceTime != 0 && entry.InheritanceTime < correction.WriteTime
+	if isOlder || entry.Sync.Host != "" || !correction.CorrectPermissions(stat.Kind, &stat.Attributes) {
 		return false
 	}
 	// An entry that is newer than a stored correction can have inherited from a later chmod of the directory.
 	isNewer := txn.Time > correction.ApplyTime && stat.ChangeTime > correction.ApplyTime
-	if stat.ChangeTime < correction.VisibleTime || isNewer {
+	if cmp.Or(entry.InheritanceTime, stat.ChangeTime) < correction.VisibleTime || isNewer {
 		stat.Attributes = selectPrivatePermissions(previous, stat.Attributes, protocol.SetPermissions)
 	}
 	namespace.PutEntry(txn, entry)

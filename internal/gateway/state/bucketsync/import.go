@@ -126,6 +126,7 @@ func replaceContent(
 	keepsPermissions := wasVisible && (!entry.NeedsMetadata || entry.Sync.KeepsPermissions) ||
 		attributes.GetPermissions() != request.Attributes.GetPermissions()
 	isRevived := entry != nil && !wasVisible
+	isNewKey := !wasVisible || request.FollowsDelete || replacesOtherFile
 	if entry == nil {
 		if !directory.Listed && !keytable.HasRecord(txn, request.Key) {
 			namespace.RecordImportedName(txn, directory, location.Name, request.Key)
@@ -134,6 +135,9 @@ func replaceContent(
 		if inheritsPermissions(request) {
 			entry.Stat.PermissionSource = model.PermissionsInherited
 		}
+	}
+	if isNewKey {
+		entry.RecordInheritance(txn)
 	}
 	object := request.Version.MakeRef(request.Key)
 	sync := namespace.EntrySync{HasUnreadPredecessor: hasUnreadPredecessor || request.HasSkippedPermissions}

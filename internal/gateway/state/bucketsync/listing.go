@@ -88,6 +88,7 @@ func addSubdirectory(
 	entry := namespace.NewCoveredDirectoryEntry(txn, parent, location.Name, attributes, isKnownAbsent, coverage)
 	entry.NeedsMetadata = !isFormerlyReserved && (!isKnownAbsent || subdirectory.NeedsMetadata)
 	entry.Stat.PermissionSource = source
+	entry.RecordInheritance(txn)
 	namespace.PutEntry(txn, entry)
 	if isKnownAbsent {
 		namespace.TouchDirectory(txn, parent, entry)

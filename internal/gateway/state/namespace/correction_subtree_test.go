@@ -49,13 +49,14 @@ func (tree *inheritingTree) importMarker(permissions model.Attributes, writeTime
 }
 
 func (tree *inheritingTree) importFile(depth int, name string) {
-	directory := tree.directories[depth]
+	directory, key := tree.directories[depth], tree.prefixes[depth]+name
+	record := keytable.InspectRecord(tree.NewView(directory.Home()), key)
 	request := &keytable.Import{
-		Directory: directory, Kind: model.KindFile, Version: keytable.Version{ID: "v1", Size: 1},
+		Directory: directory, Kind: model.KindFile, Version: keytable.Version{ID: record.Base.ID + "v", Size: 1},
 		Attributes: model.Attributes{Mode: tree.mode & 0o666}, Missing: protocol.SetPermissions,
 	}
 	mustCall(tree.simulation, keytable.Apply.Operation, directory.Home(), &keytable.TransitionBatch{
-		Transitions: []keytable.Transition{{Key: tree.prefixes[depth] + name, Import: request}},
+		Transitions: []keytable.Transition{{Key: key, Sequence: record.Sequence, Import: request}},
 	})
 }
 
@@ -76,9 +77,13 @@ func (tree *inheritingTree) finishCorrections(now int64, clockOffsets map[statem
 	}
 }
 
-func (tree *inheritingTree) getPermissions(depth int, name string) model.Attributes {
+func (tree *inheritingTree) getEntry(depth int, name string) *namespace.Entry {
 	directory := tree.directories[depth]
-	return namespace.LoadEntry(tree.States[directory.Home()], locate(directory, name)).Stat.Attributes.GetPermissions()
+	return namespace.LoadEntry(tree.States[directory.Home()], locate(directory, name))
+}
+
+func (tree *inheritingTree) getPermissions(depth int, name string) model.Attributes {
+	return tree.getEntry(depth, name).Stat.Attributes.GetPermissions()
 }
 
 func TestLateMarkerRestrictsLaterUploadsAtEachDepthAndOnEachClock(t *testing.T) {
@@ -124,4 +129,26 @@ func TestKnownBugLateMarkerMissesAnUploadThatAFormerLeaderWithASlowerClockHasDat
 	tree.importMarker(model.Attributes{Mode: 0o700}, writeTime)
 	tree.finishCorrections(tree.Time, nil)
 	require.Equal(t, uint32(0o644), tree.getPermissions(0, "later").Mode, "the known bug did not show")
+}
+
+func TestLateMarkerChangesNoOlderFileOrDirectoryThatAnUploadHasTouched(t *testing.T) {
+	for _, modes := range [][2]uint32{{0o700, 0o755}, {0o755, 0o700}} {
+		tree := newInheritingTree(t, 1, modes[0])
+		tree.importFile(0, "replaced")
+		tree.DeliverAll()
+		writeTime := tree.Time + int64(time.Minute)
+		tree.Time = writeTime + int64(2*time.Second)
+		for depth := range tree.directories {
+			tree.importFile(depth, "new")
+		}
+		tree.importFile(0, "replaced")
+		tree.DeliverAll()
+		require.Greater(t, tree.getEntry(0, "replaced").Stat.ChangeTime, writeTime)
+		tree.importMarker(model.Attributes{Mode: modes[1]}, writeTime)
+		tree.finishCorrections(tree.Time, nil)
+		require.Equal(t, modes[0]&0o666, tree.getPermissions(0, "replaced").Mode)
+		require.Equal(t, modes[0], tree.getPermissions(0, "s").Mode)
+		require.Equal(t, modes[1]&0o666, tree.getPermissions(0, "new").Mode)
+		require.Equal(t, uint32(0o600), tree.getPermissions(1, "new").Mode)
+	}
 }

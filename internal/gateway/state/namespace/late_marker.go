@@ -56,6 +56,14 @@ func (c *Correction) CorrectPermissions(kind model.Kind, attributes *model.Attri
 	return true
 }
 
+// RecordInheritance runs when e gets the permissions of its directory. Unlike its ChangeTime, that time stays when a
+// PUT replaces the file or adds a key to the directory.
+func (e *Entry) RecordInheritance(txn *statemachine.Txn) {
+	if txn.ClusterVersion >= 5 && e.Stat.PermissionSource == model.PermissionsInherited {
+		e.InheritanceTime = txn.Time
+	}
+}
+
 // CorrectNewEntry applies a recent correction of d to the inherited attributes of a new entry.
 func (d *Directory) CorrectNewEntry(txn *statemachine.Txn, kind model.Kind, attributes *model.Attributes) {
 	if correction := d.getCorrection(txn); correction != nil {

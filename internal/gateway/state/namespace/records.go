@@ -117,6 +117,8 @@ type Entry struct {
 	LastChown *Chown
 	// WasRead means, in a directory that needs metadata again, that keys can have inherited its present permissions.
 	WasRead bool
+	// InheritanceTime, if not 0, is when an import gave the entry the permissions of its directory.
+	InheritanceTime int64
 
 	location model.Location
 	// stored is that of the record in the state, or zero.
