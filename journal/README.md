@@ -356,6 +356,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Late healing below evicted directories](bugs/late-healing-below-evicted-directories.md)
 - [A late private marker missed the uploads in subdirectories](bugs/late-marker-missed-subdirectories.md)
 - [A late wider marker opened older files that a PUT had replaced](bugs/late-marker-opened-older-files.md)
+- [`restore` gave a removed implicit directory its parent's later permissions](bugs/restore-of-a-removed-implicit-directory.md)
 - [A second save before the first export undid a client's delete](bugs/second-save-undid-a-delete.md)
 - [Exports that hang in one directory block large saves in others (open)](bugs/hanging-exports-fill-the-backlog.md)
 - [Late mutations lost their position, and retries had no budget](bugs/late-mutations-lost-their-position.md)
