@@ -210,6 +210,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A large file with a control character in its name was never exported](bugs/control-characters-in-xml.md)
 - [Copies of a cluster's disks served beside the originals](bugs/copied-disks-served-beside-the-originals.md)
 - [A client's copy of the export id passed for the gateway's write](bugs/copied-export-id.md)
+- [Four suspicions about retained copies and restricted hosts](bugs/copies-and-postponed-changes-that-stay-open.md)
 - [Copies and winners of races had the wrong permissions](bugs/copies-and-winners-with-wrong-permissions.md)
 - [A copy of a disk displaces an original that does not reach the bucket (open)](bugs/copy-displaces-an-isolated-original.md)
 - [A renamed directory received another user's private object](bugs/copy-from-former-directory.md)
@@ -226,6 +227,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A crashed host kept its exported saves on the gateways' disks for 72 hours](bugs/crashed-host-held-exported-chunks.md)
 - [A create or a rename lost to a change that had returned before it](bugs/create-ignored-earlier-put.md)
 - [A cut link was ignored while all gateways were impaired](bugs/cut-link-among-impaired-gateways.md)
+- [A write forgot the damage that a read had just found](bugs/damage-found-during-a-write.md)
 - [A truncated blob file made a gateway panic at every start](bugs/damaged-blob-file.md)
 - [The Date of a slow response skewed the signing clock](bugs/date-of-a-slow-response.md)
 - [A join or a move to a second site dropped the default permissions](bugs/default-permissions-lost-by-a-join-or-move.md)
@@ -296,6 +298,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A waiter got the lock of a file that had left its prefix](bugs/grant-outside-prefix.md)
 - [An edit lost its guard if the unlock preceded its save](bugs/guard-released-before-the-save.md)
 - [The writes of `recover` bypassed the guards of an export](bugs/guards-of-recovery-writes.md)
+- [Exports that hang in one directory block large saves in others (open)](bugs/hanging-exports-fill-the-backlog.md)
 - [A HEAD response without a length emptied a file](bugs/head-without-length.md)
 - [A health check could dereference nil while a gateway stopped](bugs/health-check-during-shutdown.md)
 - [`status` said "healthy" beside an impaired gateway](bugs/healthy-beside-impaired-gateway.md)
@@ -356,9 +359,6 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Late healing below evicted directories](bugs/late-healing-below-evicted-directories.md)
 - [A late private marker missed the uploads in subdirectories](bugs/late-marker-missed-subdirectories.md)
 - [A late wider marker opened older files that a PUT had replaced](bugs/late-marker-opened-older-files.md)
-- [`restore` gave a removed implicit directory its parent's later permissions](bugs/restore-of-a-removed-implicit-directory.md)
-- [A second save before the first export undid a client's delete](bugs/second-save-undid-a-delete.md)
-- [Exports that hang in one directory block large saves in others (open)](bugs/hanging-exports-fill-the-backlog.md)
 - [Late mutations lost their position, and retries had no budget](bugs/late-mutations-lost-their-position.md)
 - [A late write hid a delete, or was recovered as a conflict copy](bugs/late-write-hid-a-delete.md)
 - [The end of each lease loaded every lock of a shard](bugs/lease-end-loads-every-lock.md)
@@ -587,6 +587,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [`restore` left a directory with wrong permissions after the delete of a marker, and did not say so](bugs/restore-guessed-a-directorys-permissions.md)
 - [`restore` silently gave an upload or an implicit directory other permissions](bugs/restore-in-the-second-of-a-chmod.md)
 - [Restore made a conflict copy of the content that it reverted](bugs/restore-made-conflict-copy.md)
+- [`restore` gave a removed implicit directory its parent's later permissions](bugs/restore-of-a-removed-implicit-directory.md)
 - [`restore --at` selected an upload that was never current](bugs/restore-of-buried-upload.md)
 - [`restore` reported success for directories that kept later permissions](bugs/restore-of-directory-without-its-marker.md)
 - [`restore` kept the later permissions of an implicit directory whose object had been edited](bugs/restore-of-edited-implicit-directory.md)
@@ -623,6 +624,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Concurrent scattered saves expired a healthy host's lease](bugs/scattered-range-saves.md)
 - [New hard links made a scattered save fail](bugs/scattered-save-after-new-links.md)
 - [An open failed with ESTALE during a rotation](bugs/second-estale.md)
+- [A second save before the first export undid a client's delete](bugs/second-save-undid-a-delete.md)
 - [LMDB lost commits although the losing edit failed](bugs/separate-mappings.md)
 - [Setuid survived another user's write](bugs/setuid-after-write.md)
 - [Lookups and `sync` never recovered a shadowed upload](bugs/shadowed-upload-with-lost-event.md)
@@ -735,6 +737,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [Other code overlooked a change of permissions that waited for a save](bugs/waiting-permissions-were-overlooked.md)
 - [A file's inotify watch and its leases miss other opens on the same host](bugs/watches-and-leases.md)
 - [A wider marker opened a file that was written just before it](bugs/wider-marker-in-the-second-of-a-put.md)
+- [A wider root was stored although a move out of it had just begun](bugs/wider-root-missed-a-starting-move.md)
 - [The winner of a locked rename gets two conflict copies (open)](bugs/winner-of-locked-rename-copied-twice.md)
 - [A write-back made a mapped store a conflict copy](bugs/write-back-before-second-descriptor.md)
 - [A write-back during an outage made its handle unsavable](bugs/write-back-during-outage.md)
