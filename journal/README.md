@@ -687,6 +687,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A document got the tags of another, or lost its own](bugs/tags-passed-to-another-document.md)
 - [A takeover made a needless conflict copy](bugs/takeover-forgot-import-order.md)
 - [A takeover read nested structs without their locks](bugs/takeover-read-without-a-lock.md)
+- [Three leads on `recover`](bugs/three-leads-on-recovery.md)
 - [One throttled prefix occupied all import workers](bugs/throttled-prefix-occupied-all-workers.md)
 - [SQLite ignored a hot journal whose stat had timed out](bugs/timed-out-stat-of-a-journal.md)
 - [A timeout or an unknown caller gave the size or content from before a lock](bugs/timeout-became-an-old-answer.md)
