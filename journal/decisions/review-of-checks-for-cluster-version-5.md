@@ -134,14 +134,14 @@ The model of a handle has also been [corrected for previews](../bugs/model-of-a-
 
 ## Third review
 
-A reviewer (a model) that wrote none of the changes read the difference from 4fcc6931 to 49d94af6, and ran single
+A reviewer (a model) that wrote none of the changes read the difference from 4fcc6931 to 64205593, and ran single
 tests. It ran no upgrade, and read the changes of the mount and the NFS server only for their formats. Nobody has reviewed its three edits of tests.
 
 ### Version gates
 
 No gate is missing.
 
-- The index of locks, `Directory.HasDeletedMarker`, `Entry.WasRead`, `FormerPermissions.WasInherited`, `Metadata.Preceding`, deferred corrections and their
+- The index of locks, `Directory.HasDeletedMarker`, `Entry.WasRead`, `Entry.InheritanceTime`, `FormerPermissions.WasInherited`, `Metadata.Preceding`, deferred corrections and their
   times, the cause `recovery`, the pending move at an export and the copy of unproven bytes depend on version 5, or on a value that only it stores.
 - `HasReadWriteOpen`, the new fields of `StoredView`, the settings in the ownership record and revocations by name are written only in version 5.
 - `Import.HasFormerPermissions` and `Listing.HasDeletedMarker` can be in a command of version 4, which ignores them.
