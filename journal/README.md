@@ -316,6 +316,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [An impaired gateway kept the shards whose planned leader had a slow disk](bugs/impaired-beside-slow-disk.md)
 - [An import during a directory rename restored a deleted object](bugs/import-during-directory-rename.md)
 - [After `recover`, a stale reader dropped a PUT in the root directory](bugs/import-index-after-recovery.md)
+- [An import waited for the directory record of a file](bugs/import-waited-for-the-directory-record-of-a-file.md)
 - [`status` said "in sync" or "healthy" while a key failed](bugs/in-sync-while-a-key-fails.md)
 - [Shared mappings of separate opens are not coherent](bugs/incoherent-mappings.md)
 - [Finds of an independent check that are still open](bugs/independent-check-of-nfs-takeovers.md)

@@ -39,9 +39,11 @@ func (e *Engine) readPermissionHistory(ctx context.Context, prefix string) (hist
 	var locations []model.Location
 	_, _, err := e.findDefaults(ctx, prefix, func(ctx context.Context, location model.Location) (model.Stat, error) {
 		stat, err := e.lookupAfterFirstRead(ctx, location)
-		if stat.PermissionSource == model.PermissionsOwn {
+		switch {
+		case stat.Kind != model.KindDirectory:
+		case stat.PermissionSource == model.PermissionsOwn:
 			locations = []model.Location{location}
-		} else if locations != nil {
+		case locations != nil:
 			locations = append(locations, location)
 		}
 		return stat, err
@@ -50,7 +52,7 @@ func (e *Engine) readPermissionHistory(ctx context.Context, prefix string) (hist
 		var entry *bucketsync.EntrySummary
 		entry, err = e.GetSummary(ctx, locations[index])
 		switch {
-		case entry == nil:
+		case entry == nil || entry.Stat.Kind != model.KindDirectory: // A query for a file's directory record never returns.
 		case index == 0:
 			history, err = e.readDirectoryHistory(ctx, entry)
 		case entry.Sync.Move != nil: // Its keys were created below another directory.
