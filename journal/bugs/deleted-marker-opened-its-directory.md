@@ -8,3 +8,8 @@
 - **Cost:** two listings, a HEAD and at most one commit at the first `stat` of a directory with a deleted marker. A directory that was removed and filled again within one second can keep its narrower permissions in a new cluster.
 - **Not covered:** MinIO and SeaweedFS, which keep no versions of markers; an expired version; a directory whose first 1,000 versions show no key that outlived the marker.
 - **Test:** `TestNewClusterKeepsThePermissionsOfADeletedMarker`.
+
+## An upload in the second of the rename
+
+An independent tester (a model) found that such an upload to the old name belonged to root in a new cluster, which is a regression of the fixes above. The first cluster wrote a marker only if the deleted one provably applied, but the new one also narrows the permissions if the order is unknown. Now either case gets a marker.
+`TestUploadJustAfterTheMoveOfItsDirectoryKeepsItsPermissionsInANewCluster` failed without the fix. It shows the bug only if both writes have one second, which it makes likely but does not force.

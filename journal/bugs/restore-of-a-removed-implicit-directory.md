@@ -8,3 +8,12 @@
 - **Cost:** a listing for each implicit directory, and a second one if it has vanished. New uploads below such a marker inherit from it. A dry run can omit one that is nested in another.
 - **Open:** in two of the three trees the directory was moved after its parent's change, and its keys have the time of the move. The third, with a deleted marker above it, was not examined. By reading, a directory that is itself the requested path, or above it, still inherits afresh. No fix was tried for these.
 - **Tests:** `restore/vanished_test.go`.
+
+## A regression of that fix
+
+- **Found by** an independent tester (a model). After `mv current former; mv next current`, a restored `current/scans` got the owner of the former `current`, without a report.
+- **Cause:** the copies of the second move arrive before the deletes of the first, so the prefix has no gap, and the directory was dated by the keys of another one.
+- **Fix:** the bucket cannot tell that from a directory whose oldest key was replaced. If the two dates give different permissions, `restore` applies the narrowest candidate and reports the directory.
+- **Cost:** that report also appears where the earlier date was right.
+- **Wrong guess:** the order of the two candidates does not matter. With mode 0755 the first one's owner stays, so the later one must come first.
+- **Test:** `TestRestoreReportsAnImplicitDirectoryWhoseParentHasReplacedAnother`, which failed without the fix.

@@ -94,3 +94,10 @@ With an earlier state of the fix, 7 programs that had equalled the disk no longe
   A later truncation removes the bytes that it names, without a copy (`TestKnownBugTruncationAfterALostRewriteRemovesAppendedBytes`). Only a copy at every truncation could keep those.
 - **Cost:** one more save, and one retained copy that is often needless, in such a sequence. That save ends the rewrite, so a later lost race of that descriptor gives `EIO` beside its conflict copy.
 - **Tests:** `TestLaterChangesUseTheOffsetsOfATruncationThatAppendsHaveFollowed`, `TestChangeThatCanRemoveDisplacedAppendsLeavesARetainedCopy` and `TestEarlierTruncationRemovesNoBytesThatItsHandleHasFollowed`. All failed before.
+
+## Found last, and open
+
+An independent tester (a model) found two more sequences. No fix was tried, for lack of time to test one.
+
+- After `O_TRUNC`, a write at 5,000 and `truncate(2)` by name to 12 bytes, the file has the first 12 bytes of its old content. 4fcc6931 has it too. From reading, the descriptor's unsaved truncation is dropped with its last write. Test: `TestKnownBugTruncationByNameBelowAnUnsavedWriteRestoresRemovedBytes`.
+- A lock holder with two descriptors extends its file by name and restores the size. One save then fails with `EIO`, or a later `ftruncate` has no effect. That is a regression of 9a60cc5c, which stays because the dropped `ftruncate` that it fixes needs only one descriptor. It has no test.

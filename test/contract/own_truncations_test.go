@@ -270,3 +270,14 @@ os.close(first)
 os.close(second)
 print(len(read_file(local + "log")))`))
 }
+
+func TestKnownBugTruncationByNameBelowAnUnsavedWriteRestoresRemovedBytes(t *testing.T) {
+	devclustertest.ExpectViolation(t, "truncation below a write", e2e.UseSharedCluster(t).FindViolation("000000", `
+write_file(local + "table", b"old")
+rewriter = os.open(local + "table", os.O_RDWR | os.O_TRUNC)
+os.pwrite(rewriter, b"new", 5000)
+os.truncate(local + "table", 3)
+os.fsync(rewriter)
+os.close(rewriter)
+print(read_file(local + "table").hex())`))
+}

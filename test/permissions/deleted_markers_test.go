@@ -119,3 +119,27 @@ func TestUploadAtTheOldNameOfAMoveKeepsItsPermissionsInANewCluster(t *testing.T)
 	f.StartSuccessorCluster()
 	require.Equal(t, expected, f.Hosts[0].RunScript(describeUploads))
 }
+
+// Both writes usually have one second of the store's clock, which leaves their order unknown.
+func TestUploadJustAfterTheMoveOfItsDirectoryKeepsItsPermissionsInANewCluster(t *testing.T) {
+	e2e.SkipUnlessRoot(t)
+	f := e2e.StartSmallCluster(t)
+	f.Hosts[0].RunScript("mkdir -m 750 parent parent/inbox; chown 1000 parent; chown 1001 parent/inbox; ls -R")
+	f.RunTool("sync", f.Directory)
+	f.PutObject("parent/clock", "")
+	waitForLaterStoreTime(f, "parent/clock")
+	f.Hosts[0].RunScript("mv parent/inbox parent/done")
+	f.WaitUntil(func() error {
+		if _, err := f.Bucket.GetObject(t.Context(), "parent/inbox/", ""); err == nil {
+			return errors.New("the old marker still exists")
+		}
+		return nil
+	})
+	f.PutObject("parent/inbox/late", "upload")
+	f.WaitForQueuedEvents(0)
+	f.RunTool("sync", f.Directory)
+	const describeUploads = "find parent -name late -printf '%p %U %m'"
+	expected := f.Hosts[0].RunScript(describeUploads)
+	f.StartSuccessorCluster()
+	require.Equal(t, expected, f.Hosts[0].RunScript(describeUploads))
+}

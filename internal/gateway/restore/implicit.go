@@ -66,16 +66,25 @@ func (r *restorer) recreateImplicitDirectory(
 	if err != nil || len(page.Versions) > 0 || page.IsTruncated {
 		return false, err
 	}
-	origin, _, err := r.Syncer.FindPrefixStart(ctx, prefix, slices.MinFunc(descendants, compareWriteTimes).LastModified)
+	oldestWrite := slices.MinFunc(descendants, compareWriteTimes).LastModified
+	origin, _, err := r.Syncer.FindPrefixStart(ctx, prefix, oldestWrite)
 	if err != nil {
 		return false, err
 	}
 	permissions, isEstimate, err := r.findInheritedPermissions(ctx, prefix, origin)
+	isOriginUnknown := false
+	if err == nil && permissions != nil && origin.Before(oldestWrite) {
+		// The earlier keys can be those of another directory, which a rename has replaced without a gap.
+		var later *model.Attributes
+		if later, _, err = r.findInheritedPermissions(ctx, prefix, oldestWrite); later != nil && *later != *permissions {
+			permissions, isEstimate, isOriginUnknown = new(later.Intersect(*permissions)), true, true
+		}
+	}
 	if err != nil || permissions == nil {
 		return false, err
 	}
 	defaults, err := r.Syncer.FindDefaults(ctx, prefix)
-	if err != nil || defaults.Directory == *permissions {
+	if err != nil || defaults.Directory == *permissions && !isOriginUnknown {
 		return false, err
 	}
 	if r.request.IsDryRun { // The parents are not restored, so defaults can lack their permissions.

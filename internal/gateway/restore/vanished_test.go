@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"duplexfs.dev/duplexfs/internal/testing/admintest"
 	"duplexfs.dev/duplexfs/internal/testing/devcluster/devclustertest"
 )
@@ -45,4 +47,22 @@ func TestKnownBugRestoreDatesAMovedImplicitDirectoryByItsMove(t *testing.T) {
 		violation = fmt.Errorf("the directory has mode %s, expected 755 or a report", mode)
 	}
 	devclustertest.ExpectViolation(t, "moved implicit directory", violation)
+}
+
+func TestRestoreReportsAnImplicitDirectoryWhoseParentHasReplacedAnother(t *testing.T) {
+	f := admintest.StartFixtureAsRoot(t, admintest.SmallCluster)
+	f.RunScript(0, "mkdir -m 755 tree tree/current tree/next; chown 1000 tree/current; chown 1001 tree/next")
+	f.MarkTime()
+	f.PutObject("tree/current/scans/page", "former")
+	f.PutObject("tree/next/scans/page", "uploaded")
+	f.MarkTime()
+	f.RunScript(0, "ls -lR tree; mv tree/current tree/former; mv tree/next tree/current")
+	f.MarkTime()
+	moment := f.MarkTime()
+	f.RequirePermissions(map[string]string{"tree/current/scans": "1001 755"})
+	f.RunScript(0, "rm -r tree")
+	_, err := f.RunCommand("restore", "tree", "--at", moment)
+	owner := f.RunScript(0, "stat -c %u tree/current/scans")
+	require.NotEqual(t, "1000", owner)
+	require.True(t, owner == "1001" || err != nil, "the owner is %s, and restore has reported nothing", owner)
 }

@@ -179,8 +179,8 @@ func (e *Engine) isMisledByDeletedMarker(ctx context.Context, prefix string, inh
 	if e.Permissions == nil {
 		return false, nil
 	}
-	permissions, isProven, err := e.FindDeletedPermissions(ctx, prefix, inherited)
-	return isProven && *permissions != inherited.GetPermissions(), err
+	permissions, _, err := e.FindDeletedPermissions(ctx, prefix, inherited)
+	return permissions != nil && *permissions != inherited.GetPermissions(), err
 }
 
 // supersedeDeletedMarker schedules a marker for the new directory id, unless its first read is still to come.
