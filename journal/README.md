@@ -688,6 +688,7 @@ Start with [the races](decisions/races.md), [retained copies](decisions/retained
 - [A document got the tags of another, or lost its own](bugs/tags-passed-to-another-document.md)
 - [A takeover made a needless conflict copy](bugs/takeover-forgot-import-order.md)
 - [A takeover read nested structs without their locks](bugs/takeover-read-without-a-lock.md)
+- [Four tests recovered from a survivor that could lag](bugs/tests-recovered-from-a-lagging-survivor.md)
 - [Three leads on `recover`](bugs/three-leads-on-recovery.md)
 - [One throttled prefix occupied all import workers](bugs/throttled-prefix-occupied-all-workers.md)
 - [SQLite ignored a hot journal whose stat had timed out](bugs/timed-out-stat-of-a-journal.md)

@@ -65,6 +65,7 @@ func TestReadThatARecoveryCannotOrderCountsAsStale(t *testing.T) {
 	f.ImportObject("state", "object")
 	f.RunTool("sync", f.Directory)
 	f.Hosts[0].RequireContent("state", "object")
+	f.RunTool("node", "wait") // The survivor must have every change.
 	f.Cluster.Gateways[1].Kill()
 	f.Cluster.Gateways[2].Kill()
 	f.RunTool("recover", "--lost", "2,3")

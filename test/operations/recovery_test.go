@@ -23,6 +23,7 @@ func TestRacesAreDecidedAcrossRecovery(t *testing.T) {
 	f.Hosts[0].RequireContent("state", "state")
 	f.Hosts[0].RequireContent("edited", "edited")
 	f.RunTool("sync", f.Directory)
+	f.RunTool("node", "wait") // The survivor must have every change.
 	f.Cluster.Gateways[1].Kill()
 	f.Cluster.Gateways[2].Kill()
 	f.PutObject("scan", "object")
@@ -45,6 +46,7 @@ func TestRacesOfMovedDirectoriesAreDecidedAcrossRecovery(t *testing.T) {
 	f.Hosts[0].RunScript(
 		"mkdir batch staging new current; for name in batch staging new current; do printf $name > $name/scan; done")
 	f.RunTool("sync", f.Directory)
+	f.RunTool("node", "wait") // The survivor must have every change.
 	f.Cluster.Gateways[1].Kill()
 	f.Cluster.Gateways[2].Kill()
 	f.PutObject("scan", "first object")

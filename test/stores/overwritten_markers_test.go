@@ -84,6 +84,7 @@ func TestRecoveryKeepsThePermissionsOfAnOverwrittenMarker(t *testing.T) {
 	f.ImportObject("medical/report", "diagnosis")
 	f.Hosts[0].RunScript("touch medical/report")
 	f.RunTool("sync", f.Directory)
+	f.RunTool("node", "wait") // The survivor must have every change.
 	f.Cluster.Gateways[1].Kill()
 	f.Cluster.Gateways[2].Kill()
 	runWithoutVersioning(f, func() { f.PutObject("medical/", "") })
