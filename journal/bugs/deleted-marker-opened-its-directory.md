@@ -13,3 +13,10 @@
 
 An independent tester (a model) found that such an upload to the old name belonged to root in a new cluster, which is a regression of the fixes above. The first cluster wrote a marker only if the deleted one provably applied, but the new one also narrows the permissions if the order is unknown. Now either case gets a marker.
 `TestUploadJustAfterTheMoveOfItsDirectoryKeepsItsPermissionsInANewCluster` failed without the fix. It shows the bug only if both writes have one second, which it makes likely but does not force.
+
+## Two regressions that stay open
+
+An independent tester (a model) found both after the last fix. Neither has an attempt or a test.
+
+- After `mv current former; mv next current`, where `next` has no marker and the parent has mode 0755, a new cluster gives `current` the former directory's owner (2 of 2 runs; 4fcc6931 held). From reading, the copies of the second move leave no gap after the old marker's delete, and only `addSubdirectory` calls `isMisledByDeletedMarker`. The fix to try is that check at the target of a move. The use of deleted markers stays, because without it 29 of 80 random trees changed their permissions, against 4 of 80 with it.
+- If a client uploads to a directory's old name in the second of its rename, and deletes that upload, an empty directory with a marker remains (12 of 16 cases in one run). That is the price of the marker from the previous section.

@@ -9,3 +9,4 @@ None has a test yet.
 | The same recorder, 6 of 33 seeds | A new file lacked the metadata of a former file of its name. | Another tester read such cases as names that another host had vacated, where that is the rule. These six were not examined. |
 | The same recorder, once | Appends that had failed with `EIO` were in both the file and a conflict copy. | Nothing. |
 | `bench soak --load 0.01 --duration 20m` on 8b54eb0e | It had no violation and no failed operation, but failed because one gateway's heap grew by 135 MiB, with a tolerance of 64. Its minimums were 98, 152, 192, 287, 306, 344, 327 and 333 MiB. | Nothing. The last three suggest a cache that filled late, but no profile was taken. |
+| The same recorder, 4 of about 40 runs with gateways that evict, all at a load average of up to 700 | The sides converged only after 62 to 95 s. | Nothing. The logs show lost leaderships and unreachable nodes without a fault. |

@@ -35,3 +35,14 @@ The same runs again, with 70ca8437. None had a violation or a failed operation, 
 | Dollars a day | 1,038, 1,043, 1,038 | 1,074, 1,071, 1,072 |
 
 The mounts now need 5 to 19% more CPU than c57fb860, which d6f80e6d did not. No profile says which fix costs that.
+
+## The final code
+
+`a7460df5` alternated with `c57fb860`, three runs each of the same command. All six were within the limits, with no violation and no failed operation.
+
+| | `a7460df5` | `c57fb860` |
+|---|---|---|
+| Save p99, ms | 10.4, 10.5, 12.9 | 12.2, 9.6, 9.3 |
+| `stat` p99, ms | 5.2, 5.1, 5.2 | 6.7, 4.4, 4.2 |
+| Gateways' CPU per file operation, µs | 313, 296, 308 | 322, 295, 287 |
+| Mounts' CPU per file operation, µs | 253, 244, 247 | 238, 221, 212 |
